@@ -97,4 +97,26 @@ mostly in sockets, before their seal and in ordering. So the controller sees an 
 | A growth delay of 60 ms instead of 200, a third of the initial rate, a target of 150 ms, a prediction after 100 ms | Up to 9% more in the first 3 s with 7 replicas on full links, and nothing with 31. Not kept. |
 | At most one large block in each poll | Overloaded executors kept 94 to 101% at twice the capacity, against 92 to 97%, but only 87% at five times. Not kept. |
 
-Refusing at the port by its pending requests and its recent rate of receipts was not tried.
+## Refusing at the port, and tighter windows
+
+The port's limiter was then built. Each receipt earned 1.25 admissions, and a request without one got `Busy` while the port's samples were older than a limit. The tighter window held
+what executes in 0.7 or 1 times the target latency, not in 2 s, while the cores or the links were full. These are saved requests a second, in the first 3 s of a threefold overload and later.
+
+| Variant | 13 replicas on 10 cores of a busy machine | 31 simulated hosts, in thousands |
+|---|---|---|
+| Unchanged | 21,100; 34,500 | 172, 174; 201, 199 |
+| Window 0.7 | 22,200; 34,400, with slower growth too | 174, 179; 228, 222 |
+| Window 1 | 19,800; 29,100 | 178, 180; 211, 208 |
+| Port, from 250 ms | | 173; 242 |
+| Port, from 400 ms, and a tighter window | 23,100; 35,100 | 170; 239 |
+| Port, from 250 ms, and every delay shortened | 21,400; 32,400 | 177; 248 |
+
+Each figure is one run. **No variant raises the first 3 s by more than 10%, and 90% looks out of reach.** Nearly all of the loss is in the first second, before any receipt can show an overload.
+In the real runs, latency rose from 0.13 s to at least 0.55 s outside the entry queue, which alone costs a sixth of 3 s. The load generator took 3.4 to 4.2 of the 10 cores, and 1.2 before.
+
+The simulated later rate did rise, by 12% with the window and 20% with the port, but was measured for only 3 s. Neither is in the product. With overloaded executors, windows of 0.35 and 0.55 cost 10% of the throughput,
+since small blocks leave the core idle for each message delay. And the port's limiter would also refuse during a step below capacity, or after ten crashes, which was not tested.
+
+The earlier 16 ms in the entry queue was a misreading: the stages `forward` and `seal` include that wait.
+
+The tests of overload counted receipts for 6 s, in which one block can hold a tenth of them. Equal behaviour gave 2,412 to 2,847 a second. The slope of the count gives 2,647 to 2,685.

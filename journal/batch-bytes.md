@@ -34,3 +34,34 @@ one seed, and the leader among the ten in both runs:
 
 The crash probably costs thin forms one fetch of the signatures, since it takes about four of a lane's verifiers. Without these changes, ten failures raised `proposal` from 25 to 134 ms and `commit` from 90 to 176.
 Withdrawn optimism affected about a tenth of the samples, so it is not the main cause.
+
+## On hosts, the first version saved nothing
+
+31 six-core hosts, one run each of f09f054 and 68e8b59b. These are the mean host's bytes for each executed transfer.
+
+| | 60,000/s: f09f054 | 68e8b59b | Saturated: f09f054 | 68e8b59b |
+|---|---|---|---|---|
+| Own batches | 362 | 330 | 335 | **354** |
+| Full forms that were fetched | 0 | 0 | 0 | **14** |
+| Acks | 57 | 16 | 10 | 4 |
+| Payees' remittances | 21 | 33 | 9 | 30 |
+
+At 60,000/s no form was thin. At saturation they were, but the verifiers' acks came later than a spare verifier waits. By the code, each such member then fetched its whole shard form again to get
+57 bytes a transfer, or the full form once the batch had executed. It now asks for the signatures alone, and first waits for the median lane's queueing delay too.
+
+## When CPU time is scarce
+
+Members verified everything until the batch interval exceeded 20 ms. Simulated two-core hosts at 63,000/s then alternated between the two modes, and the leader's one verifier thread stayed saturated.
+`small-hosts.toml`, `fixed:zyzzyva:coded`, 50 ms, 3 s, with a signature at 12 µs:
+
+| Rule | p99; the worst bank's, ms |
+|---|---|
+| The batch interval alone | 639; 1,311 |
+| Always thin forms | 778; 1,466 |
+| A leader skips verifications while they queue | 729; 950 |
+| Scarce from 45% of the cores until 30% | 399; 1,679 |
+| Both of these | 438; 518 |
+| **The leader's rule, and scarce from the load at which verifications have queued** (two seeds) | 430, 424; 453, 444 |
+
+The last keeps 45,000/s at 322 ms, which a threshold of the utilisation would probably have made scarce too. The target of 340 is missed. A leader that waits for acks costs a message delay, and among 13 verifiers
+the eleventh ack usually comes from one of the slow disks.

@@ -36,13 +36,29 @@ The next two gains compare builds that also differ in unrelated changes. Hexadec
 Verifying an audit's signatures in groups of 4,096 across blocks, instead of 128 within one, took it from 17.7 to 10.6 µs a transfer. It verified 931,000 archived transfers at 595,000 a second on 8 cores,
 but 331,000 retained ones at only 253,000, probably because one thread reads each segment.
 
+## Lag under load
+
+Feeds lagged by seconds, because a replica fetched each credit's remittance after its block, at the background rate of 4 MB/s. The lane's owner now sends [party copies](../docs/lanes.md#party-copies) with the batch.
+`feeds.toml` on an idle 32-core machine, three alternating runs of 6bedd720 and 53ff4292, which also has [shorter batches](batch-bytes.md). All are p99 in ms.
+
+| | Before | With party copies |
+|---|---|---|
+| Four replicas, 60,000/s: the worst feed's lag | 8,847; 2,294; 2,867 | **217; 230; 213** |
+| Payers with feeds | 391; 97; 100 | 100; 103; 99 |
+| Payers without feeds | 95; 97; 93 | 98; 101; 98 |
+| 31 replicas, 19,800/s: the worst feed's lag | unbounded; 9,962; 9,044 | 729; 528; 672 |
+| Payers with feeds | 1,360; 631; 444 | 533; 440; 520 |
+| Payers without feeds | 533; 522; 502 | 336; 573; 440 |
+
+With four replicas, a feed is thus 115 to 130 ms behind the payers, and costs them 2%. With 31, the learner's switches vary p99 by more than the 10% that was to be shown.
+
+The first version did not help at all. It kept 4 MiB of copies for each lane, which with four replicas is a third of a second. And the cache waited for its fetches, while the copies of later blocks left memory.
+Copies are now kept by position until their batch executes, and the cache's scan waits for no fetch.
+
 ## What remains slow
 
 In one run the feed reached only 22,000 rows a second, with idle cores. The probable cause is that the replica's cache had skipped remittances under load, and fetched them at the background rate. That was not traced.
 A statement's signers each scan the period on one thread before the first row is exported.
-
-At 60,000 transfers a second, with four replicas and 20 ms, the worst feed's p99 lag was **2.1 s**, where the payers' p99 was 78 ms, and 86 ms without feeds: one run of 8 s each.
-The probable cause is again the fetch of each credit's remittance after its block, which the feed and the cache both make.
 
 ## Archives, lookups and short audits
 

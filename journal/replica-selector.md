@@ -124,3 +124,17 @@ The simulator stops only the core thread of a slow host, so this shows nothing a
 ## Not solved
 
 While the home replica is down, a faulty standby that answers just within an inflated baseline, at most 1 s, keeps a terminal's latency there.
+
+## Near standbys
+
+A redirected terminal used a standby at any distance. It could find near ones by measuring handshakes, but on equal links every terminal would then try several in vain.
+So the home replica names its near peers in a notice, and only if some are far. A list needs f + 1 members, and the terminal takes only the first.
+
+`conditions/hub.toml` with 40,000 terminals, simulated with `standard-frames.toml` and `fixed:zyzzyva:coded` for 3 s:
+
+| p99; the worst bank's, ms | Any standby | Near standbys |
+|---|---|---|
+| 100,000/s, two seeds | 338, 354; 492, 498 | 311, 369; 377, 426 |
+| 150,000/s, one seed | 729; 844 | **868; 1,004** |
+
+Near saturation it loses, probably because forwards prefer the same hosts. A terminal does not change its standbys with the load, since that costs handshakes at the worst time.
