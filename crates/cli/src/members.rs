@@ -22,7 +22,7 @@ use crate::terminal::{Terminal, TerminalArguments};
 
 /// How long a command waits for its change without --timeout, and how often it asks.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
-const PARTICIPANTS_TIMEOUT: Duration = Duration::from_secs(2);
+pub const PARTICIPANTS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 const FETCH_ADVICE: &str = "`wulan members` fetches the proof of the change";
 const CONFIRMATION_ADVICE: &str =

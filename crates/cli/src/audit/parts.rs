@@ -173,7 +173,10 @@ impl Part {
             return Ok(None);
         }
         let summarize = |stored: &StoredBlock| {
-            let mut summary = summarize_block(stored, member);
+            let mut summary = summarize_block(
+                stored,
+                Some(member).filter(|_| archive.is_some() || !history.is_observer),
+            );
             if let Some(archive) = archive {
                 summary.payloads.missing_own_request_count =
                     count_missing_remittances(stored, archive.bank, &reader);
@@ -226,12 +229,13 @@ fn verify_single_blocks(
         ensure!(stored.get_height() == height, "another block is stored at height {height}");
         stored.verify_contents(VerificationDepth::Contents)?;
         queue.add_block(height, &stored.batches, &stored.requests);
-        summaries.push(summarize_block(&stored, directory.get_member()));
+        summaries
+            .push(summarize_block(&stored, (!history.is_observer).then(|| directory.get_member())));
     }
     Ok(summaries)
 }
 
-fn summarize_block(stored: &StoredBlock, member: ReplicaId) -> BlockSummary {
+fn summarize_block(stored: &StoredBlock, member: Option<ReplicaId>) -> BlockSummary {
     BlockSummary {
         certificate: stored.certificate.clone(),
         decision: stored.block.decision.clone(),

@@ -36,7 +36,7 @@ pub struct PayloadTotals {
 }
 
 impl PayloadTotals {
-    pub fn from_block(stored: &StoredBlock, member: ReplicaId) -> Self {
+    pub fn from_block(stored: &StoredBlock, member: Option<ReplicaId>) -> Self {
         let list_batches = |is_selected: fn(&Batch) -> bool| {
             stored.batches.iter().filter(move |batch| is_selected(batch))
         };
@@ -56,7 +56,10 @@ impl PayloadTotals {
             sharded.remove(&digest);
             unsigned.remove(&digest);
         }
-        let missing_batches = stored.batches.iter().filter(|batch| !batch.contains_share(member));
+        let missing_batches = stored
+            .batches
+            .iter()
+            .filter(|batch| member.is_some_and(|member| !batch.contains_share(member)));
         Self {
             compact_batch_count: list_batches(Batch::is_compact).count() as u64,
             unchecked_request_count: unchecked.len() as u64,

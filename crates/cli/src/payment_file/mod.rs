@@ -65,7 +65,19 @@ impl FileArguments {
         let is_xml =
             path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml"));
         if !is_xml && self.account_map.is_none() {
-            return Ok(self.read_csv_file(path, terminal.genesis.open_cluster()?.count_banks())?);
+            let known_count = terminal.genesis.open_cluster()?.count_banks();
+            let list = self.read_csv_file(path, known_count);
+            // A row may name a bank that has joined since the stored list.
+            if list.is_err() && self.read_csv_file(path, wulan_types::MAX_BANK_COUNT).is_ok() {
+                let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
+                _ = tokio::time::timeout(
+                    crate::members::PARTICIPANTS_TIMEOUT,
+                    client.read_participants(),
+                )
+                .await;
+                return Ok(self.read_csv_file(path, cluster.count_banks())?);
+            }
+            return Ok(list?);
         }
         self.check_message_options()?;
         if !self.dry_run {

@@ -55,6 +55,8 @@ pub struct StoredHistory {
     pub reader: Arc<dyn HistoryReader>,
     /// Whether the archive is at another location than the home's.
     pub is_archive_copy: bool,
+    /// Whether the home is that of a node outside the committee, which need not store shares.
+    pub is_observer: bool,
 }
 
 fn is_same_location(first: &str, second: &str) -> bool {
@@ -127,7 +129,18 @@ impl StoredHistory {
             reader = join_readers(reader, archive_reader);
         }
         let is_archive_copy = copy.is_some();
-        Ok(Self { genesis, config, key_history, directory, archives, reader, is_archive_copy })
+        let is_observer = Home::open(home_directory)
+            .is_ok_and(|home| key_history.get_committee().find_node(home.node_id).is_none());
+        Ok(Self {
+            genesis,
+            config,
+            key_history,
+            directory,
+            archives,
+            reader,
+            is_archive_copy,
+            is_observer,
+        })
     }
 
     pub fn get_stored_height(&self) -> Height {

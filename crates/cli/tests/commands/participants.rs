@@ -127,6 +127,7 @@ fn an_observer_of_coded_batches_takes_snapshots_and_decodes_remittances() {
     let feed = "feed 1 --key bank-1/terminal.key --observer node-9/node.json";
     assert_eq!(list_remittances(path, feed), [text.clone(), text]);
     assert_eq!(run_wulan(path, "status --home node-9", 0)["history"]["missing_share_count"], 0);
+    run_wulan(path, "audit --home node-9", 0);
 }
 
 #[test]
@@ -146,6 +147,14 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
     // Another machine has only the genesis.
     fs::remove_file(path.join("genesis.participants.json")).unwrap();
     run_as_new_bank("admin open-account 4-1", 0);
+    fs::remove_file(path.join("genesis.participants.json")).unwrap();
+    let rows = "from,to,amount,reference\n0-1,4-1,1,listed\n";
+    fs::write(path.join("list.csv"), rows).unwrap();
+    let result = run_wulan(path, "transfer --file list.csv --dry-run", 1);
+    // The error ends with the two lines that the list lacks.
+    let (_, preamble) = result["error"].as_str().unwrap().split_once('\n').unwrap();
+    fs::write(path.join("list.csv"), format!("{preamble}\n{rows}")).unwrap();
+    run_wulan(path, "transfer --file list.csv --dry-run", 0);
     let credit = "transfer --from 0-1 --to 4-1 --amount 50 --remittance welcome";
     run_wulan(path, credit, 0);
     let debit = "transfer --from 4-1 --to 1-1 --amount 20 --reference first --remittance thanks";

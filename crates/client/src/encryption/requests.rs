@@ -210,7 +210,16 @@ impl Client {
             return submit(request.clone()).await;
         }
         loop {
-            let directory = match self.read_key_directory().await {
+            let mut result = self.read_key_directory().await;
+            // The payee may be a new bank, and a replica that lags would accept the envelope without it.
+            if let (Ok(directory), Some((_, to, _))) = (&result, request.operation.get_endpoints())
+                && directory.is_required()
+                && !directory.has_keys(to.bank)
+                && !remittance.is_empty()
+            {
+                result = self.refresh_key_directory().await;
+            }
+            let directory = match result {
                 Ok(directory) => directory,
                 Err(ClientError::Refused(reason)) => return Resolution::Refused(reason),
                 Err(_) => return Resolution::Unknown,

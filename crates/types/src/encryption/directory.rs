@@ -112,8 +112,12 @@ impl KeyDirectory {
     /// Returns the two banks that read a payment. The payer stands in for a payee without keys,
     /// such as a bank that does not exist, so that the ledger still gives its verdict.
     fn get_reading_banks(&self, payer: BankId, payee: BankId) -> [BankId; 2] {
-        let has_keys = self.list_accepted_keys(payee, Micros::MAX).next().is_some();
-        [payer, if has_keys { payee } else { payer }]
+        [payer, if self.has_keys(payee) { payee } else { payer }]
+    }
+
+    /// Returns whether `bank` exists and has published keys.
+    pub fn has_keys(&self, bank: BankId) -> bool {
+        self.list_accepted_keys(bank, Micros::MAX).next().is_some()
     }
 
     /// Lists the readers of a new envelope, unless `payer` has no keys.
