@@ -132,10 +132,7 @@ impl BatchSources<'_> {
         let batch = &pending.batch;
         let response = match needs_full_form {
             _ if batch.is_coded() && id.lane == context.keyring.own_id => {
-                // A peer that has to ask may also have to verify.
-                self.sender.find_share(batch, peer).map(|share| {
-                    share.add_signatures(std::slice::from_ref(batch)).unwrap_or(share)
-                })?
+                self.sender.find_share(batch, peer)?
             }
             true => batch.clone(),
             false => convert_to_compact(batch),
