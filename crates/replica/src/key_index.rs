@@ -52,6 +52,9 @@ impl KeyIndex {
         if self.latest_batch.replace(batch.id) != Some(batch.id) {
             let is_own = batch.id.lane == context.keyring.own_id;
             self.latest_rows = is_own.then(|| find_rows(ledger, &batch)).flatten();
+            // A rollback could give an uncommitted row to another key.
+            let uncommitted = self.latest_rows.take_if(|(_, max_row)| *max_row >= self.key_count);
+            wulan_types::mark_coverage("uncommitted_key_row_is_not_sent", uncommitted.is_some());
         }
         let rows = self.latest_rows.as_ref().filter(|&&(_, max_row)| {
             let mut peers =
