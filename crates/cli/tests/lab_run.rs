@@ -170,6 +170,19 @@ fn each_feed_matches_the_log_although_its_replica_crashes_or_pauses() {
 }
 
 #[test]
+fn payees_answer_every_reservation_although_a_replica_crashes() {
+    let lab = Lab::new(3, r#"{ kind = "crash", replicas = [0], at_s = 0.5, for_s = 1 }"#);
+    let path = lab.0.path().join("scenario.toml");
+    // An unanswered reservation would outlast the run.
+    let mix = "workload = { two_phase_fraction = 0.8, two_phase_decline_fraction = 0.2, acceptance_timeout_s = 300,";
+    let scenario = std::fs::read_to_string(&path).unwrap().replace("workload = {", mix);
+    std::fs::write(path, scenario).unwrap();
+    lab.spawn_run("out", "").assert_success();
+    let phase = &lab.read_summary("out")["phases"][0];
+    assert_eq!(phase["saved"], phase["offered"]);
+}
+
+#[test]
 fn back_office_closes_exports_and_audits_each_day_and_deletes_old_segments() {
     let lab = Lab::new(25, r#"{ kind = "wipe", replicas = [1], at_s = 6, for_s = 1 }"#);
     let path = lab.0.path().join("scenario.toml");
