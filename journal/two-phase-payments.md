@@ -28,3 +28,17 @@ both banks and after a restart. A client batches its open reservations into one,
 
 A block times out at most 8,192 reservations and generates at most 24,576 entries, so the first block after a stall stays small. An overdue reservation that waits for a later block can only time out.
 The timeout is at most 300 s, which bounds how long a payee can hold another bank's funds.
+
+## Cost
+
+31 replicas and their load ran on 20 cores of a shared machine, with logs on tmpfs, 8,000 terminals, requests of 1,024 bytes, a round trip of 20 ms and steps of 4 s. Each cell has two runs, and every check passed.
+
+| | Plain transfers, without a reference | `two_phase_fraction = 1` | Ratio |
+|---|---|---|---|
+| Highest step with p99 under 1 s | 40,000; 40,000 | 16,000; 14,000 | 40%; 35% |
+| Most saved a second | 41,655; 42,365 | 17,080; 14,812 | 41%; 35% |
+
+**The target of 40% was met in one run of two.** Each lab terminal waits for its own payments, so nearly every payment also costs a signed query.
+
+**Other payments were to get no slower, but take 5% more instructions** in `execution_benchmark`: 5,545 against 5,276, without SHA-256's compression, by Callgrind on 100 blocks (68e8b59b and ce508e0f).
+The median of nine timed runs rose from 1.40 to 1.51 µs, but their ranges overlap: 1.30 to 1.57, and 1.46 to 1.57. About 100 of those instructions classify a feed's rows.

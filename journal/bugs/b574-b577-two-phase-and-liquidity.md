@@ -1,6 +1,6 @@
-# B574 to B577, and B581: two-phase payments and liquidity together with another feature
+# B574 to B577, B581 and B582: two-phase payments and liquidity together with another feature
 
-An independent test on real processes found five bugs before the release.
+An independent test on real processes found six bugs before the release.
 
 | Bug | Trigger | Cause | Fix |
 |---|---|---|---|
@@ -9,3 +9,4 @@ An independent test on real processes found five bugs before the release.
 | B576, wrong "not found" | `find-payment` while the payment is reserved | It matched only settlements | It reports `reserved`, with exit code 5 |
 | B577, disclosure | Any key repeats a guessed funding | A repeat was answered before the key was checked | Only present and former agents get that answer |
 | B581, lost events | A feed starts in a block of 0.4.0 | The page of f + 1 replicas has only postings, and ran on to the latest block | It ends before the first running hash |
+| B582, unreadable feed | A page ends before the block that adds its bank | That block has no hash of the bank to prove | The summary's number of banks proves that there is no row |

@@ -51,7 +51,8 @@ impl Entry {
     pub fn visit_parties(&self, bank_count: usize, mut visit: impl FnMut(BankId)) {
         if let Some((_, accounts)) = self.classify_account_row() {
             let [first, second] = accounts.map(|account| Some(account?.bank));
-            first.into_iter().chain(second.filter(|_| second != first)).for_each(visit);
+            first.into_iter().for_each(&mut visit);
+            second.filter(|_| second != first).into_iter().for_each(visit);
         } else if let Some(alert) = self.get_alert() {
             visit(alert.bank);
         } else if self.get_closed_day().is_some() {

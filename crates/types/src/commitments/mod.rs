@@ -177,8 +177,17 @@ impl CertifiedSummary {
 }
 
 impl HeadProof {
+    /// Creates the proof for a bank that a later block adds. No rows lead to its head.
+    pub fn create_empty() -> Self {
+        let head = FeedHead { end: Default::default(), digest: Digest::default() };
+        Self { head, salt: Digest::default(), path: Vec::new() }
+    }
+
     /// Returns whether `head` is that of `bank` in `summary`.
     pub fn verify_head(&self, bank: BankId, summary: &BlockSummary) -> bool {
+        if u32::from(bank.0) >= summary.bank_count {
+            return *self == Self::create_empty();
+        }
         let leaf = hash_head(&self.head, &self.salt);
         compute_root_from_leaf(leaf, bank.0.into(), summary.bank_count.into(), &self.path)
             == Some(summary.feeds_root)

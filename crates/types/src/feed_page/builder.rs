@@ -85,9 +85,10 @@ impl FeedPageBuilder {
     }
 
     /// `anchor` is the last appended block, or a later one if the bank has no row in between.
-    /// Returns `None` if it has no head of the bank.
+    /// Returns `None` if it has no commitments.
     pub fn finish_page(self, anchor: &Block, certificate: BlockCertificate) -> Option<FeedPage> {
-        let head_proof = anchor.commitments.as_ref()?.create_head_proof(self.query.bank)?;
+        let head_proof = anchor.commitments.as_ref()?.create_head_proof(self.query.bank);
+        let head_proof = head_proof.unwrap_or_else(crate::HeadProof::create_empty);
         Some(FeedPage {
             previous_head: self.previous_head.unwrap_or(head_proof.head),
             leading: self.leading,

@@ -138,6 +138,17 @@ fn no_page_covers_a_block_without_commitments() {
     assert_eq!(encode(&**chain.get_block(3)), old_encoding);
 }
 
+#[test]
+fn only_a_bank_that_the_anchor_lacks_has_an_empty_head() {
+    let (chain, query) = (create_chain(0), create_query(1, 0, 1_000));
+    let later_query = FeedQuery { bank: BankId(4), ..query };
+    let page = chain.create_feed_page(later_query);
+    assert!(check_page(&chain, &later_query, page.clone()));
+    assert!(!check_page(&chain, &FeedQuery { bank: BankId(3), ..query }, page.clone()));
+    let blocks = chain.create_feed_page(query).blocks;
+    assert!(!check_page(&chain, &later_query, FeedPage { blocks, ..page }));
+}
+
 /// Returns a chain whose only block has a credit for each of `lengths`, and their coded batch.
 fn create_paid_chain(lengths: &[usize]) -> (TestChain, Arc<Batch>) {
     let mut chain = TestChain::new(TestCluster::new(4), 0);
