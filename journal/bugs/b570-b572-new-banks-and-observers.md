@@ -9,3 +9,5 @@ Found by a model that tested them and had not written them.
 | B572 | The audit of an observer reported the shares that it never stores as lost. | It counts shares only for a member. |
 
 B571 remains possible for a payment that is sent before `add-bank` executes, and executes after it.
+
+B582 was similar: no replica could prove a range of a feed that ended before its bank was added. Such a page now extends to the block that adds the bank.

@@ -6,6 +6,8 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::Value;
+use wulan_client::{Client, Cluster, FeedEnd, FeedOptions};
+use wulan_types::{BankId, Ed25519, PageScope, SignatureScheme};
 
 use crate::harness::{
     ProcessGroup, Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
@@ -66,6 +68,21 @@ fn list_remittances(directory: &Path, arguments: &str) -> Vec<String> {
     let pages = serde_json::Deserializer::from_slice(&output.stdout).into_iter::<Value>();
     let rows = pages.flat_map(|page| page.unwrap()["rows"].as_array().cloned().unwrap_or_default());
     rows.filter_map(|row| Some(row["remittance"].as_str()?.to_owned())).collect()
+}
+
+/// Reads a range of the feed that ends before `bank` was added.
+fn read_first_block(directory: &Path, bank: u16) {
+    let genesis = wulan_node::read_genesis_file(&directory.join("genesis.json")).unwrap();
+    let key = fs::read_to_string(directory.join(format!("bank-{bank}/admin.key"))).unwrap();
+    let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let client =
+            Client::new(Cluster::new(genesis.into()).unwrap(), signer, 0, Default::default());
+        let options = FeedOptions { end: FeedEnd::Height(1), ..FeedOptions::default() };
+        let mut stream = client.stream_feed(PageScope::Bank(BankId(bank)), options);
+        let page = stream.receive_page().await.unwrap().unwrap().page;
+        assert_eq!((page.rows.len(), page.next.height), (0, 2));
+    });
 }
 
 #[test]
@@ -161,6 +178,7 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
     run_as_new_bank(debit, 0);
     assert_eq!(run_as_new_bank(debit, 0)["is_repeat"], true);
     assert_eq!(list_remittances(path, "feed 4 --key bank-4/admin.key"), ["welcome", "thanks"]);
+    read_first_block(path, 4);
     let positions = run_as_new_bank("net-positions", 0);
     assert_eq!(positions["positions"], serde_json::json!([null, null, null, null, 30]));
 

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use wulan_storage::history::{HistoryReader, IndexKey, ReadError};
 use wulan_types::{
-    Block, BlockProof, CertifiedBlock, CertifiedSummary, Committee, FeedPage, FeedPageBuilder,
-    FeedQuery, Height, Keyring,
+    BankId, Block, BlockProof, CertifiedBlock, CertifiedSummary, Committee, FeedPage,
+    FeedPageBuilder, FeedQuery, Height, Keyring,
 };
 
 use crate::history::recent::RecentBlocks;
@@ -43,6 +43,10 @@ pub(super) fn read_block_proof(
     BlockProof::create(&committee.cluster_id, height, latest, read_block)
 }
 
+fn lacks_bank(block: &Block, bank: BankId) -> bool {
+    block.commitments.as_ref().is_some_and(|own| own.heads.len() <= usize::from(bank))
+}
+
 /// A page that covers the blocks below `next_height`.
 struct PageDraft<'a> {
     read: &'a FeedRead,
@@ -76,7 +80,7 @@ impl FeedRead {
         let recent_anchor = (self.recent_blocks.iter().find(|own| !draft.append_block(&own.block)))
             .or(self.recent_blocks.last())
             .or((start_height > latest_height).then_some(&self.latest));
-        let (anchor, certificate) = match recent_anchor {
+        let (mut anchor, mut certificate) = match recent_anchor {
             Some(anchor) => (anchor.block.clone(), anchor.certificate.clone()),
             None => {
                 let last_height = latest_height.min(*history.get_heights().end());
@@ -89,6 +93,13 @@ impl FeedRead {
                 history.read_block(last_height.min(draft.next_height - 1))?
             }
         };
+        // The page then extends to the block that adds the bank. The reader drops what exceeds its range.
+        if lacks_bank(&anchor, self.query.bank)
+            && let Some(height) = self.find_first_block(history, anchor.header.height)?
+        {
+            (anchor, certificate) = history.read_block(height)?;
+            draft.append_block(&anchor);
+        }
         let Some(mut page) = draft.builder.finish_page(&anchor, certificate) else {
             return Ok(None);
         };
@@ -101,6 +112,24 @@ impl FeedRead {
         }
         page.is_complete = self.is_current && page.get_end().height > latest_height;
         Ok(Some((page, draft.missing_payloads)))
+    }
+
+    /// Returns the first stored block that has the bank, which the block at `low_height` lacks.
+    fn find_first_block(
+        &self,
+        history: &dyn HistoryReader,
+        mut low_height: Height,
+    ) -> Result<Option<Height>, ReadError> {
+        let last_height = self.latest.block.header.height.min(*history.get_heights().end());
+        let mut high_height = last_height + 1;
+        while low_height + 1 < high_height {
+            let height = low_height.midpoint(high_height);
+            match lacks_bank(&*history.read_block_only(height)?, self.query.bank) {
+                true => low_height = height,
+                false => high_height = height,
+            }
+        }
+        Ok((high_height <= last_height).then_some(high_height))
     }
 }
 
