@@ -16,12 +16,15 @@ use crate::replay::Predictor;
 const PENALTY_PERCENT: i64 = 8;
 /// Added to `leaderless`, for the stalls that any member can cause. Liars can move a score by about as much.
 const ROUND_PENALTY_PERCENT: i64 = 3;
+/// After a rise of the load by more than this factor, the reports do not show its queues yet.
+const LOAD_STEP_FACTOR: u32 = 4;
 
 #[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LearnedPolicy {
     pub ignores_rewards: bool,
     residuals: Residuals,
     hysteresis: Hysteresis<ProtocolKind>,
+    previous_requests_per_s: Option<u32>,
 }
 
 impl LearnedPolicy {
@@ -106,6 +109,10 @@ impl LearnedPolicy {
     ) -> (Arm, Reason) {
         let running = situation.get_current_arm();
         let current = scores.iter().find(|score| Arm::from_score(score) == running);
+        let is_load_step = (self.previous_requests_per_s.replace(conditions.requests_per_s))
+            .is_some_and(|previous_per_s| {
+                conditions.requests_per_s / LOAD_STEP_FACTOR > previous_per_s
+            });
         // One member can empty the bucket, and must not keep a slow speculative arm that way. Every
         // cycle of arms still has a switch that needs a token.
         let is_permitted = |score: &CandidateScore| {
@@ -114,9 +121,12 @@ impl LearnedPolicy {
                 // The reserve is for a slow arm. A robust one is slow only by its residual.
                 let expected_us = current.predicted_us * u64::from(!running.is_speculative());
                 let is_urgent = 2 * current.score_us > 3 * score.score_us.max(expected_us);
+                let is_premature =
+                    is_load_step && arm.is_speculative() && !running.is_speculative();
                 arm.has_concurrent_commit_paths()
                     || (running.is_speculative() && !arm.is_speculative())
-                    || self.hysteresis.has_token(situation.input.epoch, is_urgent)
+                    || (self.hysteresis.has_token(situation.input.epoch, is_urgent)
+                        && !is_premature)
             })
         };
         let best = (scores.iter().min_by_key(|score| (!is_permitted(score), score.score_us)))

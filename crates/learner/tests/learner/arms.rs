@@ -46,6 +46,15 @@ fn load_too_low_to_keep_the_rounds_running_gets_a_leader() {
 }
 
 #[test]
+fn step_of_the_load_postpones_leaderless_by_one_decision() {
+    let mut fixture = Fixture::new(Policy::Learned, REGIONAL);
+    fixture.requests_per_s = 0;
+    fixture.run_epochs(5);
+    fixture.requests_per_s = 8_000;
+    assert_eq!(Vec::from_iter(fixture.run_epochs(2).iter().map(is_leaderless)), [false, true]);
+}
+
+#[test]
 fn ramp_leads_to_coded_before_the_links_saturate_and_full_returns_afterwards() {
     // Without queueing in the latency, a higher utilisation is accepted.
     for (queueing_us, max_full_per_s) in [(30_000, 60_000), (0, 70_000)] {
