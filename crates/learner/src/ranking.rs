@@ -311,12 +311,9 @@ impl Ranking<'_> {
             && self.conditions.is_some_and(|conditions| !conditions.links.is_contradicted[index])
     }
 
-    /// Lists the banks whose replica shows no fault. A late or silent member would otherwise be the
-    /// worst bank, and so choose the protocol for all others.
-    pub fn list_timely_banks(&self) -> Vec<usize> {
-        use LeaderRank::*;
-        let is_timely = |&bank: &usize| matches!(self.ranks[bank], Good | Remote | Excluded { .. });
-        (0..self.ranks.len()).filter(is_timely).collect()
+    /// Lists the banks whose replica responds and has not equivocated.
+    pub fn list_available_banks(&self) -> Vec<usize> {
+        (0..self.ranks.len()).filter(|&bank| self.ranks[bank] < LeaderRank::Unavailable).collect()
     }
 
     /// Keeps `current_leader` until it fails in this term. After an outage every member has an earlier

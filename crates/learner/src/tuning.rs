@@ -77,7 +77,7 @@ impl Tuning {
 
     /// Returns the least block and batch interval. It adds latency, but each block costs CPU in
     /// proportion to the member count, so it is a small share of the round trip.
-    fn get_min_interval(&self) -> Micros {
+    pub fn get_min_interval(&self) -> Micros {
         let floor = MEMBER_INTERVAL_US * self.replica_count;
         floor + (self.least_round_trip_us / 20).min(10 * MILLISECOND)
     }

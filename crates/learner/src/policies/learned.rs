@@ -118,11 +118,12 @@ impl LearnedPolicy {
         let is_permitted = |score: &CandidateScore| {
             let arm = Arm::from_score(score);
             current.is_none_or(|current| {
-                // The reserve is for a slow arm. A robust one is slow only by its residual.
-                let expected_us = current.predicted_us * u64::from(!running.is_speculative());
+                // The reserve is for a slow arm. Only a residual shows that, except for `leaderless`.
+                let expected_us = current.predicted_us * u64::from(!running.is_leaderless());
                 let is_urgent = 2 * current.score_us > 3 * score.score_us.max(expected_us);
-                let is_premature =
-                    is_load_step && arm.is_speculative() && !running.is_speculative();
+                let is_premature = (is_load_step || conditions.is_saturated())
+                    && arm.is_speculative()
+                    && !running.is_speculative();
                 arm.has_concurrent_commit_paths()
                     || (running.is_speculative() && !arm.is_speculative())
                     || (self.hysteresis.has_token(situation.input.epoch, is_urgent)

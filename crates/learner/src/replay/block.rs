@@ -125,13 +125,16 @@ impl<'a> Replay<'a> {
         select_rank(&mut self.voter_delays_us.to_vec(), get_quorum(self.get_size()))
     }
 
-    /// Returns when each member holds a round of every active lane. A slow member seals its rounds
-    /// early, so its delay affects only its own requests, as under a leader.
+    /// Returns when each member holds a round of every active lane.
     fn predict_complete_rounds(&self) -> Times {
-        let lanes = self.active_lanes.iter().map(|&lane| usize::from(lane));
-        let batches = Vec::from_iter(
-            lanes.map(|lane| (lane, self.jitter.sample_delay(Step::Batch, lane, self.get_size()))),
-        );
+        let sample_batch = |&lane: &ReplicaId| {
+            let lane = usize::from(lane);
+            // A host far noisier than the others delays every bank, and no lead makes up for that.
+            let noise_us =
+                self.voter_delays_us[lane].saturating_sub(2 * self.jitter.host_jitter_us);
+            (lane, 2 * noise_us + self.jitter.sample_delay(Step::Batch, lane, self.get_size()))
+        };
+        let batches = Vec::from_iter(self.active_lanes.iter().map(sample_batch));
         let compute_last_arrival = |voter: usize| {
             let delays = self.delays.get_row(voter);
             batches.iter().map(|&(lane, sent_at)| sent_at + delays[lane]).max().unwrap_or(0)
@@ -233,8 +236,15 @@ impl<'a> Replay<'a> {
     fn predict_inclusion(&self, arm: Arm, lane: usize, leader: usize) -> u32 {
         if arm.is_leaderless() {
             let is_forwarded = !self.active_lanes.contains(&(lane as ReplicaId));
-            let forward_us = self.delays.compute_quorum_round_trip(lane) / 2 + self.jitter.batch_us;
-            return if is_forwarded { forward_us + self.get_step_time() } else { 0 };
+            let (round_trip_us, typical_us) =
+                (self.delays.compute_quorum_round_trip(lane), self.conditions.least_round_trip_us);
+            // A member that votes late must not choose the protocol for all, so only its distance counts.
+            let forward_us =
+                match self.voter_delays_us[lane] > typical_us / 4 + self.jitter.host_jitter_us {
+                    true => round_trip_us.saturating_sub(typical_us) / 2,
+                    false => round_trip_us / 2 + self.jitter.batch_us + self.get_step_time(),
+                };
+            return forward_us * u32::from(is_forwarded);
         }
         let delays = self.delays.get_row(lane);
         let available_at = match arm.tip_mode {

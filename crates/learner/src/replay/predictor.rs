@@ -1,6 +1,6 @@
 //! Each arm's replayed latency under the next leader, with its best interval and receipt mode.
 
-use wulan_types::{EpochConfiguration, ReplicaId};
+use wulan_types::{EpochConfiguration, ProtocolKind, ReplicaId};
 
 use super::block::{Replay, Times, predict_timer_wait};
 use super::jitter::{BLOCK_COUNT, Jitter};
@@ -26,6 +26,8 @@ pub(crate) struct Predictor<'a> {
     leader_order: Vec<ReplicaId>,
     /// The banks whose latency counts.
     banks: Vec<usize>,
+    /// [`Self::replay_arm`] for racing `zyzzyva`.
+    least_leader_delays_us: [u32; 2],
 }
 
 impl<'a> Predictor<'a> {
@@ -44,18 +46,34 @@ impl<'a> Predictor<'a> {
                 index,
             ))
         });
-        Self { blocks, tuning, leader_order, banks }
+        let own = Self { blocks, tuning, leader_order, banks, least_leader_delays_us: [0; 2] };
+        let least_leader_delays_us = own.replay_arm(Arm::from_protocol(ProtocolKind::Zyzzyva));
+        Self { least_leader_delays_us, ..own }
     }
 
-    pub fn predict_arm(&self, arm: Arm) -> Prediction {
+    /// Returns the delays of the messages and the hosts, without early receipts and with them.
+    fn replay_arm(&self, arm: Arm) -> [u32; 2] {
         let blocks = self.blocks.map(|block| block.predict_latencies(arm, &self.leader_order));
-        let [plain_us, early_us] = [false, true].map(|is_early| {
-            let latencies =
-                average_blocks(blocks.each_ref().map(|own| &own[usize::from(is_early)]));
+        [0, 1].map(|mode| {
+            let latencies = average_blocks(blocks.each_ref().map(|own| &own[mode]));
             let latencies = self.banks.iter().map(|&bank| latencies[bank]);
             let worst_us = latencies.clone().max().unwrap_or(0);
             worst_us - (worst_us - compute_median(latencies)) / (WORST_BANK_WEIGHT + 1)
-                + predict_timer_wait(arm, self.tuning.choose_interval(arm, is_early))
+        })
+    }
+
+    pub fn predict_arm(&self, arm: Arm) -> Prediction {
+        let delays_us = self.replay_arm(arm);
+        let [plain_us, early_us] = [false, true].map(|is_early| {
+            let mode = usize::from(is_early);
+            // No protocol with a leader needs fewer delays than `zyzzyva`, whatever liars claim.
+            let least_us = self.least_leader_delays_us[mode] * u32::from(!arm.is_leaderless());
+            let interval_us = self.tuning.choose_interval(arm, is_early);
+            // An interval that the uplink has lengthened ends in a burst, which queues about as long.
+            let burst_us = interval_us.saturating_sub(self.tuning.get_min_interval()) as u32;
+            delays_us[mode].max(least_us)
+                + predict_timer_wait(arm, interval_us)
+                + burst_us
                 + self.blocks[0].predict_restart(arm)
         });
         let has_early_receipts = arm.protocol.supports_early_receipts()

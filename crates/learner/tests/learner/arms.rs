@@ -411,6 +411,16 @@ fn jitter_of_the_hosts_selects_a_leader_on_short_links_only() {
 }
 
 #[test]
+fn few_noisy_hosts_select_a_leader_on_short_links_only() {
+    for (network, expected) in [(REGIONAL, false), (FAR, true)] {
+        let epochs = Fixture::new(Policy::Learned, network)
+            .run_altered_epochs(30, |_, report| report.vote_lag_us[5..10].fill(20_000));
+        assert!(epochs.iter().all(|epoch| epoch.active_lanes.len() == REPLICA_COUNT));
+        assert!(epochs.iter().all(|epoch| is_leaderless(epoch) == expected));
+    }
+}
+
+#[test]
 fn stalls_on_one_network_do_not_suspend_leaderless_on_the_next() {
     let mut fixture = create_fixture(Policy::Learned, REGIONAL);
     for _ in 0..30 {

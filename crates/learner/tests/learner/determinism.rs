@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for is_restored in [false, true] {
         let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["7694f13485086187", "28e53a1d71fdd8da", "08e2be93ec58e35e"]);
+        assert_eq!(digests, ["264276c2e2965593", "28e53a1d71fdd8da", "08e2be93ec58e35e"]);
     }
 }
 
