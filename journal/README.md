@@ -169,5 +169,5 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Payment references](payment-references.md)
 - [One rule for reruns of a payment file](payment-file-reruns.md)
 
-[Two prototypes that are not in the product](unfinished-prototypes.md) have their results and commits on one page.
+[A prototype that is not in the product](unfinished-prototypes.md) has its results on one page.
 - [Release 0.5.0 on separate hosts](hosts-0.5.0.md)

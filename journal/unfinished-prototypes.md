@@ -1,21 +1,4 @@
-# Two prototypes that are not in the product
-
-## A learner that replays measured delays (de31de75)
-
-It replays three blocks for each of eight arms, learns a residual for each protocol, and limits switches with a token bucket. These are the worst correct bank's p99 in ms,
-simulated at n = 31 before its last edits, with one seed and about 49 samples for the smallest bank. Regret is against these two fixed protocols only.
-
-| Condition | Prototype | `zyzzyva` | `leaderless` |
-|---|---|---|---|
-| Hub | 733 | 313 | 958 |
-| Five regions | 395 | 315 | 598 |
-| A round trip of 200 ms | 791 | 631 | 528 |
-| Uplinks of 20 Mbit/s | 590 | 457 | 1,352 |
-| One crashed | 360 | 414 | 358 |
-| Mean regret of 21 conditions | 1.116 | 1.062 | 1.453 |
-| Worst regret | 2.34 | 1.33 | 9.19 |
-
-The targets are 1.04 and 1.15. Neither the hub nor 200 ms is traced. Three tests fail, and its test of a busy leader is weaker than the present one.
+# A prototype that is not in the product
 
 ## A late start of an epoch for distant lanes
 
