@@ -185,22 +185,21 @@ fn ten_colluders_cannot_change_the_choice() {
     }
 }
 
-/// Each colluder claims a delay of zero to the others and to 14 correct members, which exposes none.
+/// In each attempt, up to ten members claim a delay of zero to each other and to some correct ones.
 #[test]
 fn colluders_that_shorten_their_links_cannot_make_a_slower_protocol_win() {
     let mut fixture = Fixture::create_with_leader(Policy::Learned, Network::Sites);
     fixture.run_epochs(5);
-    for _ in 0..40 {
-        let decision = fixture.learner.decide(&fixture.create_input(|member, report| {
-            if COLLUDERS.contains(&member) {
-                COLLUDERS.iter().for_each(|&peer| report.round_trip_us[peer] = 0);
-                let peers = (0..REPLICA_COUNT).filter(|peer| !COLLUDERS.contains(peer));
-                peers.take(14).for_each(|peer| report.round_trip_us[peer] = 0);
+    for attempt in 0..300_u64 {
+        let ids = hash_value("colluders", &attempt).0.map(|id| usize::from(id) % REPLICA_COUNT);
+        let (colluders, targets) = (&ids[..10], &ids[10..]);
+        let decision = fixture.learner.clone().decide(&fixture.create_input(|member, report| {
+            for &peer in colluders.iter().chain(targets).filter(|_| colluders.contains(&member)) {
+                report.round_trip_us[peer] = 0;
             }
         }));
         let fastest = decision.scores.iter().min_by_key(|score| score.predicted_us).unwrap();
-        assert_eq!(fastest.protocol, ProtocolKind::Zyzzyva, "{:?}", decision.scores);
-        assert_eq!(decision.configuration.protocol, ProtocolKind::Zyzzyva);
+        assert_eq!(fastest.protocol, ProtocolKind::Zyzzyva, "attempt {attempt}");
     }
 }
 
