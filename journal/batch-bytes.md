@@ -65,3 +65,10 @@ Members verified everything until the batch interval exceeded 20 ms. Simulated t
 
 The last keeps 45,000/s at 322 ms, which a threshold of the utilisation would probably have made scarce too. The target of 340 is missed. A leader that waits for acks costs a message delay, and among 13 verifiers
 the eleventh ack usually comes from one of the slow disks.
+
+## After the fixes
+
+With the fetch of signatures (31e0de90), saturated hosts sent 271 bytes of own batches, 0.1 of full forms, 0.2 of signatures and 5.5 of acks for each transfer. That is one run, on other hosts than the first.
+
+Two more faults appeared. A fetched form had another delivery tag than the thin form in flight, so the send window let both through; that fix's own gain was not isolated.
+And an owner could name the row of a tentative enrolment, which the simulator found in one of 200 seeds at n = 7.
