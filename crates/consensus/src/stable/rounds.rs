@@ -135,6 +135,7 @@ impl StableLeader {
         }
         self.discard_derived_cut(ballot.slot);
         let (state, context) = self.mark_slot(host.get_time(), ballot.slot);
+        state.derived = Some(proposal.clone());
         state.proposals.entry(NO_LEADER).or_insert_with(|| {
             context.observe_proposal(host, &ballot);
             state.proposal_stored_at = host.get_time();

@@ -65,6 +65,9 @@ pub struct Decision {
 pub struct SlotState {
     /// Each leader's first verified proposal of its highest view.
     pub proposals: BTreeMap<ReplicaId, Proposal>,
+    /// The latest cut that a leaderless view has derived. It differs from the own vote's if a quorum
+    /// has since omitted a lane, and then saves the fetch of the decided cut.
+    pub derived: Option<Proposal>,
     pub prepares: Votes,
     pub commits: Votes,
     /// The highest prepare certificate from a collector.
@@ -111,6 +114,7 @@ impl SlotState {
         self.list_own_votes()
             .map(|own_vote| &own_vote.proposal)
             .chain(self.proposals.values())
+            .chain(&self.derived)
             .chain(self.get_decided_proposal())
             .find(|proposal| proposal.vote.value.digest == *digest)
     }

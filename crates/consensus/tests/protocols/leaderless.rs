@@ -412,6 +412,19 @@ fn lanes_that_are_late_in_turn_stay_in_every_cut() {
     assert!(cluster.commits.len() > 200 && tips.all(|tip| tip.position > 0));
 }
 
+/// Node 5 gets the headers of lane 6 and votes with them, while a quorum omits that lane.
+#[test]
+fn outvoted_member_derives_the_decided_cut_without_a_fetch() {
+    let mut cluster = create_cluster(7, 7);
+    cluster.filter = Box::new(|from, to, message| match message {
+        Message::Round(header) => header.vote.signer != 6 || to == 5,
+        Message::Fetch { slot, .. } => panic!("node {from} fetches the cut of slot {slot}"),
+        _ => true,
+    });
+    cluster.assert_progress(20, SECOND);
+    assert!(cluster.commits.values().all(|(cut, _)| cut.tips[6].position == 0));
+}
+
 /// Only some members have measured its long round trip, and their positions are needed.
 #[test]
 fn crashed_distant_lane_is_omitted_without_a_fallback() {
