@@ -12,6 +12,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Removing the hop through the leader](leaderless.md)
 - [Distant lanes under `leaderless`](distant-lanes.md)
 - [Early receipts](early-receipts.md)
+- [Latency with ten members down](bare-quorum.md)
 - [Ending an epoch with a closing cut](epoch-handover.md)
 - [Banks, nodes and committees](membership.md)
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
@@ -169,5 +170,4 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Payment references](payment-references.md)
 - [One rule for reruns of a payment file](payment-file-reruns.md)
 
-[A prototype that is not in the product](unfinished-prototypes.md) has its results on one page.
 - [Release 0.5.0 on separate hosts](hosts-0.5.0.md)

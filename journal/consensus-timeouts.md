@@ -65,4 +65,4 @@ For four seconds, requests waited about 400 ms for their proposal and 570 ms for
 
 While every vote is needed, leaders propose only certified tips, so the slowest member is waited for twice. Optimistic tips lowered the simulated p99 with four
 of 13 down from 369 to 328 ms, and from 426 to 365 ms with two slow hosts (one run each). On 31 hosts they lost, in one run each: 2.7% and 17.9% were refused with ten
-killed and at their return, against 0.6% and 0.1%. The wait only moved from the proposal to the vote and the commit. So the rule stays.
+killed and at their return, against 0.6% and 0.1%. The wait only moved from the proposal to the vote and the commit. So the rule stayed, until [a bounded form of optimism](bare-quorum.md) replaced it.

@@ -12,3 +12,5 @@ But its copy was only a hedge, and the correct replicas' ports were declining he
 
 **Sweep.** Of seeds 300000..320000, one other failed: 300281 bars correct member 2 for `SlowForMajority` in epoch 38, the symptom of
 [B291](b291-correct-leader-is-barred.md). No seed failed a safety or storage check.
+
+Seeds 300281 and 315954 both pass at 68e8b59b with early receipts. The timing has changed since, so that shows no more than the tests do.
