@@ -6,7 +6,7 @@ use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput, TipReq
 use wulan_mempool::Mempool;
 use wulan_types::{
     Availability, BatchId, Cut, Environment, EpochConfiguration, LateShards, Leadership,
-    MILLISECOND, Micros, ProtocolKind, ReplicaId, ReplicaSet, Slot,
+    MILLISECOND, Micros, ProtocolKind, ReplicaId, ReplicaSet, Slot, TipMode,
 };
 
 use crate::Hooks;
@@ -89,6 +89,9 @@ pub(crate) struct InstanceHost<'a> {
     pub replaced_leaders: Option<&'a BTreeSet<ReplicaId>>,
     /// Whether the next epoch is decided, so that this instance only has to end.
     pub is_closing: bool,
+    /// Optimistic if this epoch or the latest one is. A certified closing cut would leave a delay's worth of tips to an
+    /// optimistic successor, whose commit may be slower.
+    pub tip_mode: TipMode,
     /// The leader of the previous epoch, until that has ended. Its cuts may never execute.
     pub previous_leader: Option<ReplicaId>,
     /// When the next epoch was decided, until the closing cut commits.
@@ -184,8 +187,7 @@ impl Host for InstanceHost<'_> {
             return None;
         }
         let must_be_available = requirement == TipRequirement::Available;
-        let mut tips =
-            self.mempool.get_proposal_tips(now, self.configuration.tip_mode, must_be_available);
+        let mut tips = self.mempool.get_proposal_tips(now, self.tip_mode, must_be_available);
         if requirement == TipRequirement::Decodable {
             self.mempool.exclude_undecodable_batches(&mut tips);
         }

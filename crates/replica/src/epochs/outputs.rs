@@ -2,7 +2,7 @@
 
 use wulan_consensus::{Host, Message, Output, Proposal, Protocol};
 use wulan_mempool::Mempool;
-use wulan_types::{Epoch, Leadership, Observation, Record};
+use wulan_types::{Epoch, Leadership, Observation, Record, TipMode};
 
 use super::Epochs;
 use super::host::InstanceHost;
@@ -22,6 +22,8 @@ impl Epochs {
         let previous_leader = previous
             .filter(|previous| previous.slots.is_open(previous.slots.get_last_slot()))
             .map(Instance::get_leader);
+        let latest_tip_mode =
+            self.instances.get(&self.latest_epoch).map(|latest| latest.configuration.tip_mode);
         let Some(Instance {
             protocol: Some(protocol),
             configuration,
@@ -43,6 +45,9 @@ impl Epochs {
             configuration,
             pacer,
             is_closing,
+            tip_mode: latest_tip_mode
+                .filter(|&mode| mode == TipMode::Optimistic)
+                .unwrap_or(configuration.tip_mode),
             previous_leader,
             closing_since: *closing_since,
             started_at: *started_at,
