@@ -30,4 +30,6 @@ to 152, 175 and 162. The runs alternated f8537312 and 8755bc2d, so the other 14 
 **Speculation starved.** It ran only in a poll without output, and nothing requested one. So masks left late, and p99 under `leaderless` was 142 ms at a round trip of 100 ms (n = 7).
 A signer now waits for at most one poll, and p99 is under 120.
 
+**A switch from Prime to SBFT** then took 164 ms, against 145 under either. Prime's certified closing cut left requests to the slower protocol, so a closing cut now has its successor's optimism.
+
 **Tests that withhold header signatures** still passed with masks, which bypassed them. `Traffic::HeaderSignatures` now covers both.

@@ -123,10 +123,11 @@ impl LaneSelection {
         is_saturated: bool,
     ) -> Vec<Reason> {
         let mut reasons = Vec::new();
-        // Without requests, rounds start on demand and so at different times.
+        // Without requests, rounds start on demand and so at different times. So does the first epoch.
         if !Arm::from_configuration(configuration).is_leaderless()
             || is_saturated
             || input.request_count == 0
+            || configuration.epoch == 0
         {
             return reasons;
         }
