@@ -28,3 +28,6 @@ Five pairs of simultaneous runs, on a 32-core machine with a load average of 100
 ## Still open
 
 At e7544fb, on an otherwise idle machine, the script failed 2 of 4 runs. The longest stalls were 2, 4, 2 and 3 s. The cause is not traced, and no test in CI shows it.
+
+It did not recur on a Xeon of model 207, in two steps with f09f054 and one with the tick's second controller: only the first second of each saved under 1,500.
+In that second the verifier took up to twice the core thread's time. f09f054 had 6 and 5 view changes in its steps, and the newer build 1. With no stall to trace, the cause is still unknown.
