@@ -78,6 +78,24 @@ The tick saved 0.1 to 0.2 cores, and gave no capacity. The hosts were noisy: the
 Utilisation was the wrong signal. A tick saves each replica the same fraction of a core. That is a large part of its one core on a shared machine, and 3% of six.
 The controller now reads the utilisation of the last core of the replica's share, and ignores a thread that is idle for a fifth of the time.
 
+## Result
+
+The same idle machine, `payment-steps.toml`, three alternating runs of f09f054 and of the build of 3e48e6f8 with thin LTO. It includes [the shorter batches](batch-bytes.md). Every check passed.
+
+| Offered/s | p99 at f09f054, ms | p99 now, ms |
+|---|---|---|
+| 10,000 | 154, 138, 140 | 133, 138, 146 |
+| 20,000 | 541, 291, 303 | 303, 334, 307 |
+| 24,000 | 1,556, 524, 594 | 434, 610, 444 |
+| 28,000 | 5,669, 1,044, 1,147 | 557, 586, 553 |
+| 32,000 | refusals, 2,212, 1,483 | 717, 1,204, 520 |
+| 36,000 | refusals, 4,751, 5,767 | 1,114, 2,179, 1,229 |
+
+**The highest step with p99 under 1 s rose 1.33 times, not twice.** Peak memory is 13 to 27% higher.
+
+**Long round trips became slower on this machine.** One run each of `swings.toml` at a quarter of its rate had a p50 / p99 of 844 / 1,475 ms at 200 ms, against 545 / 737. At 5 and 50 ms the medians were within 6%.
+In a shorter run, `proposal` and `vote` together took three one-way delays, which suggests that leader and voters both wait for the chosen verifiers' acks. That is not confirmed.
+
 ## Where the time goes
 
 Microseconds for each transfer and replica, at 27,000/s on 20 busy cores with AVX-512 IFMA (one profile, without LTO):
