@@ -94,7 +94,7 @@ The same idle machine, `payment-steps.toml`, three alternating runs of f09f054 a
 **The highest step with p99 under 1 s rose 1.33 times, not twice.** Peak memory is 13 to 27% higher.
 
 **Long round trips became slower on this machine.** One run each of `swings.toml` at a quarter of its rate had a p50 / p99 of 844 / 1,475 ms at 200 ms, against 545 / 737. At 5 and 50 ms the medians were within 6%.
-In a shorter run, `proposal` and `vote` together took three one-way delays, which suggests that leader and voters both wait for the chosen verifiers' acks. That is not confirmed.
+In a shorter run, `proposal` and `vote` together took three one-way delays, against a sixth of one in a run where every member verified. So sharing the verification costs two delays there, and it starts too early.
 
 ## Where the time goes
 
