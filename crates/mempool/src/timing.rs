@@ -161,8 +161,12 @@ impl Timing {
 
     /// Returns whether the load or a queue has lengthened the batch interval.
     pub fn is_interval_stretched(&self) -> bool {
-        self.batch_interval > UNSTRETCHED_BATCH_INTERVAL
-            || self.tick.min_block_interval > SCARCE_BLOCK_INTERVAL
+        // The wait for the verifiers' acks grows with the round trip.
+        let min_tick_stretch =
+            (self.round_trip / 4).clamp(SCARCE_BLOCK_INTERVAL, 2 * UNSTRETCHED_BATCH_INTERVAL);
+        let queue_interval = self.queueing_delay / CONGESTION_INTERVAL_DIVISOR;
+        self.epoch_interval.max(queue_interval) > UNSTRETCHED_BATCH_INTERVAL
+            || self.tick.min_block_interval > min_tick_stretch
     }
 
     /// Returns whether a verification takes longer here than the others' acks would take to arrive.
