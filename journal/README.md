@@ -171,3 +171,4 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [One rule for reruns of a payment file](payment-file-reruns.md)
 
 - [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
+- [The figures of release 0.3.0](release-0.3.0-figures.md)

@@ -28,3 +28,15 @@ One machine had hidden two faults:
 - **The shorter records were not shorter on the wire**: 354 bytes against a design of 257.
 
 The hosts' interfaces carried at most 100 MB/s, and a median of 73 against 64. The cluster cost 39 core-hours.
+
+## Second comparison: 31e0de90
+
+Both faults were fixed, early receipts were on, and the build had thin LTO. These hosts had no AVX-512, so only their own runs compare. [Performance](../docs/performance.md#separate-machines) has the figures.
+
+- Own batches took 271 bytes a transfer at saturation. That gained about 5%, because CPU time now gives out before the interface: a host had under one idle core, and the replica used 3.4 of six, of which 1.1 verified.
+- From 125,000/s on, `proposal` takes 480 ms in both releases. It is the lanes' standing queue at the 21st fastest host, not a limit of the pipeline.
+- At 60,000/s and 50 ms, early receipts cut `certificate` from 29 to 1 ms, but `to_voter` and `vote` rose from 54 to 101 ms, probably through the shared verification.
+- With ten killed at 105,000/s, the slowest of the other 21 sets the rate, and some hosts lost 2.7 cores to other tenants. There were three view changes. Refusals lasted until 20 s after the return.
+- A replica's peak disk use was 9.6 GB in the peak of 90 s, 12.0 GB while the ten returned, and 8.6 GB afterwards, with a retention of 20 s. That does not show flat use.
+
+Question 3 is open. This cluster cost 62 core-hours.

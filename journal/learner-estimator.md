@@ -89,7 +89,7 @@ Days 4001 to 4020 on 18b741f gave 1.122 for `learned`, 1.128 for `model` and 1.1
 saturated links raised every score and so the margin, and `leaderless` stayed for 4 s. The first estimator had the same fault. With a margin that leaves
 out the queueing, and half of the links' queueing charged to `leaderless`, that phase has 1,475 ms.
 
-That fix used up those days, so [the manual's figures](../docs/learner.md#measurements) are days 4021 to 4040, on 18b741f with only that fix. There the rules give 1.162, and 1.152 without
+That fix used up those days, so [the manual's figures](../docs/learner.md) are days 4021 to 4040, on 18b741f with only that fix. There the rules give 1.162, and 1.152 without
 rewards; on the small hosts 1.106 and 1.102. Four trials ran in 20 days, and learning removes 5% of `model`'s distance from the oracle.
 
 | 31 replicas, `standard-frames.toml`, one run | p99 of each phase in ms, under the rules | Under the estimator |

@@ -46,7 +46,7 @@ substitute. Beyond a few billion references its bounded memory would win, but a 
 
 ## Runs
 
-Four 8-core replicas at 60,000 a second with 100 million stored. [Performance](../docs/performance.md#100-million-references) has the
+Four 8-core replicas at 60,000 a second with 100 million stored. [The figures of 0.3.0](release-0.3.0-figures.md#100-million-references) has the
 setup and the final table. The first two rows are from different sets of machines.
 
 | Run | Result |
