@@ -33,3 +33,48 @@ from rules version 1 now also uses the replica's one downloader.
 measured, and it was [removed later](stale-statements.md).
 
 Peer choice was later [merged](fetch-scheduler.md).
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/architecture.md) has the outline. These are the constants and special cases, for 31 members.
+
+| Situation | What the replica does |
+|---|---|
+| Restart | Loads its latest certified snapshot and replays its log |
+| Every start | Asks all peers for the latest batch, vote and block that it signed. After 20 answers it follows the cluster. It signs batches and votes only once the other peers have answered or 2 s have passed, and it has executed the highest block that an answer proves. It gives up on a block that fewer than 11 peers claim after 4 s without progress. |
+| A peer has not answered after those 2 s | Seals batches, but votes only in epochs that are decided after the first of them has executed. If its lane does not advance, peers order its nonce in theirs, and that block counts instead. It votes at once if fewer than 21 peers vote, or after 2 s without a block. |
+| An answer or a fetched block proves a statement that the disk lacks, or the log is damaged | Signs no batch and no vote until a `Rejoin` record with a fresh nonce is ordered. Then it starts a new incarnation of its lane, and votes from the next decided epoch. |
+| Behind | Fetches certified metadata of blocks, then the missing batches from all peers at once. Blocks before a key change must also lead to its header. |
+| Far behind, or peers have pruned | Fetches the chunks of a snapshot that it does not hold yet, and fills the skipped history in the background. After 3 s without a certificate, it also takes a snapshot of blocks that it has executed. |
+| Lacks blocks or shards above the watermark | Fetches or decodes them in the background |
+
+Peers' claims only select whom to ask. Certificates and digests prove every answer. One `FetchScheduler` sends all transfer requests, in turn
+to the half of the peers that is expected to answer first. A peer that times out is asked last by every fetch, that of the lanes included.
+
+Transfers get a guaranteed share, and beyond it what payments leave. A replica's load is the recent utilisation of its cores or its
+links, whichever is higher, and 100% while its batches queue. Each rate doubles with every 15 points of load below 75%.
+Below 75%, the load excludes the part of payload repair, estimated from the bytes of payloads transferred and of batches executed.
+
+| Rate | Guaranteed | At most | Whose load |
+|---|---|---|---|
+| All responses, shared evenly by the peers that ask | `min_served_bytes_per_s`, 12 MB/s | `served_bytes_per_s` | The server's |
+| Fetches of history and of payloads, shared evenly | `min_history_fill_bytes_per_s`, 4 MB/s | `history_fill_bytes_per_s` | The requester's or the median member's, whichever is higher |
+
+A replica that is too far behind to store new batches declines them. Each peer then serves it 1.25 times the bytes of the shares that it declines in addition, so the download
+outruns the cluster under any load.
+
+No transfer has a deadline. What a peer delivers in about a third of a second is kept in flight from it, in two to four requests
+of 2 KiB to 4 MiB, and a response that comes after its timeout still counts. A peer that refuses for its quota is asked again after 200 ms.
+Peers keep a snapshot while its fetcher renews a lease, one for
+each member. The fetch pauses the download of blocks for 3 s, and then while it has fewer bytes left than they have.
+The blocks after the snapshot are downloaded while it is installed. Replicas that fetch the same snapshot also supply each other.
+A fetch gives way to a newer snapshot only when fewer
+than 11 peers still hold its own.
+
+Without a marker, an old disk whose lost statements no reachable peer holds looks like an intact one, and a quorum of intact disks must resume without
+the other members. So it catches up and then seals batches, and counts among the 10 faults. It repeats a vote only if the quorum needs it.
+A later answer with a lost batch or vote still causes a rejoin. For that, a peer retains a member's latest batch and vote in memory
+whenever the member falls silent or connects, until the member confirms its answer.
+
+Snapshots cover the ledger, the duplicate table, the references, the lanes' positions, penalties, the state of the history, the commitments
+and the learner, and need 11 signatures.

@@ -31,3 +31,21 @@ Both leaders learn the decision at about the same time: the old one proposes the
   request, and lets a receipt prove the accounts and the amount without the 1 KB request.
 - **Catch-up fetches outlines, then batches.** One message for each block was the first plan, but the block after a stall
   holds every lane's whole window and exceeds any message limit.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/architecture.md) has the outline. These are the constants and special cases, for 31 members.
+
+Every epoch is a fresh protocol instance, also when the protocol stays the same. All rules depend only on the committed
+log; no local timer ends an epoch.
+
+- The **decision block** is the first that reaches slot `block_count − overlap`, passes `max_duration_us` of ledger time,
+  finds an alarm about the running leader, or follows a quorum's request for an early decision.
+  Executing it runs the learner and starts the next instance.
+- The old leader then proposes one **closing cut**, while the new leader starts to propose. The epoch ends at that cut,
+  or `overlap` blocks after the decision. Later slots are void. The new epoch's blocks execute next.
+- An **alarm** is complaints from 16 replicas about one leader within a few seconds of ledger time, or proof that a leader equivocated. Its block ends the epoch, unless the complaints concern a leader that has already been replaced. So does a block that changes a key or an address.
+- A replica keeps an instance until it holds the certificate of the epoch's last block.
+
+Under `zyzzyva` a block's requests run when it is proposed, and are undone if another cut commits. Reports, the learner and
+signatures always wait for the commit.

@@ -113,3 +113,22 @@ The 15.3 are the entry, 12 chosen members, the leader (0.6), forwards' owners (0
 
 **Twice the capacity is out of reach by such changes.** Without AVX-512 a verification takes about 20 µs, so the necessary 11 and the load generator use half of 32 cores at 50,000/s.
 The rest would have to fall from 12 to 10 µs, with no spare verifier and no idle time. [Our own kernels](simd.md) halved the verifiers' time, and were rejected.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/architecture.md) has the outline. These are the constants and special cases, for 31 members.
+
+A burst of packets, a sync and a wake-up cost far more than one more message in them. So a busy replica works in *ticks*:
+
+```text
+start                          seal                       frame                 next tick
+|-- input, votes, execution ---|-- own batch, proposal ---|-- nothing runs -----|
+    one group of signatures        one sync                   one burst to each peer
+```
+
+A stage ends as soon as its verifications and syncs have, and at the latest after half of the interval or all of it. Receipts never wait.
+The core thread owns the tick. The links' threads decode its input and encrypt its frames, and wake for it instead of for packets.
+
+The interval is zero while the replica has most of a core to spare and its uplink is idle, and then nothing waits. It grows to 1.3 ms for each member while threads wait for
+that last core or one thread is saturated, and up to 100 ms while votes and acks take over 40% of the uplink. Each replica measures only itself, and shows the result as `tick_seconds`.
+Members tell each other their intervals. A batch and a block take at least two ticks of the median member, which liars cannot set, or 100 ms, and every timeout includes the mean wait for a tick.
