@@ -89,3 +89,47 @@ which had no latency for six epochs. Both are corrected.
 - Ten liars and one correct member with a slow link can move a correct leader. That also uses up the back-off, and a leader within the limit then stays for up to 128 epochs.
 - A leader that faulty members keep behind can still lose its first view, and every replica sees that fail.
 - A leader that proposes between its restart and its fetch of a full form can still lose a view, if the tip is already overdue at a voter that every quorum needs. No seed has shown this.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/learner.md) has the outline. These are the constants and special cases, for 31 members.
+
+### The leader
+
+The best leader has the shortest round trips to the farthest bank and to a quorum, and is not one of the largest banks, whose hosts
+are the busiest. Another member takes over if it is better by 5% in four decisions, or by 10% on a new network. Moves and replacements share a token bucket of their own.
+A leader that reports a far busier host than the others gets the residual in place of its protocol.
+
+Each replica's `LeaderMonitor` measures how long certified batches wait for a proposal. Time beyond a bound fills a leaky bucket of 300 ms or four round trips,
+which outlasts epochs and terms. One proposal fills at most half of it, and it drains at a tenth of the timely time. A bucket that is four times
+as large and as slow adds up the proposals beyond the limit, so that a leader that stalls every few seconds is reported too.
+
+| A leader that | Causes | Which needs | Result |
+|---|---|---|---|
+| exceeds the *limit* of one round trip, the block interval, 4 syncs and 15 ms for 11 lanes, or that and two fetches for one | A complaint | 16 members | It is replaced at once, and excluded |
+| loses a view in which this replica saw it fail | A complaint | 16 members | It is excluded |
+| equivocates | Evidence | One member | It is replaced at once, and excluded |
+| exceeds the *expected* half round trip, block interval, 2 syncs and 5 ms for any lane | An entry in the report | 11 members | The next decision replaces it, and ranks it with slow voters for 64 epochs |
+| proposes late shards of its own lane, of a delayed one, or for which no lane can be blamed | The same | 11 members | The same |
+| proposes a delayed lane whose shards take longer than two fetches | A complaint | 16 members | It is replaced at once, and excluded |
+| votes late or is unresponsive | An entry in the report | The median | The next decision replaces it |
+
+An exclusion lasts 64 epochs, and twice as long each time. Faulty lanes can push a correct leader beyond the expected delay, so that excludes nobody,
+and each such replacement doubles the least time to the next, up to 128 epochs. A slow leader can stay for that long, which is
+known issue K30. A leader that 11 members report both beyond the limit
+and over 50 ms late is replaced regardless. For that, each reporter has its own such time, which neither faulty lanes nor false reports can use up. Both bounds grow with CPU pressure, and are at least half of the queueing delay.
+
+A lost view by itself only ends the leader's term. If 11 reports attribute it to a lane that withheld shards, that lane is delayed for as long as
+an exclusion: leaders propose only its certified tips.
+
+### Late shards
+
+A timely proposal is of no use until a quorum can vote for it. So under every protocol, a wait for its batches beyond the slot timeout counts as the leader's delay.
+
+A coded batch is different, because its owner can give a shard to a correct leader and to too few others. Its shards are *late* while an open proposal
+covers it, and the acks of 11 members are overdue. Each ack may take 1.5 round trips of its own link, four ack delays and 10 ms, plus the
+allowance for the quorum lag. That time fills a bucket for the lane, which drains at a hundredth of the other time.
+If 11 members report a full bucket, the lane is delayed as after a lost view. From then on only a faulty leader makes a vote wait for it.
+
+If the nearest quorum's acks are overdue, but fewer than 11 because the others are distant, the fault may be the owner's or the ackers'.
+That time counts only against the leader, since a correct one stops proposing such tips.

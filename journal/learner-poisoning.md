@@ -66,3 +66,31 @@ On one dedicated machine, three runs of 38 s each: the old code was steered in o
 new code moved no leader, and p50 and p99 stayed within 2% above those with true reports.
 
 The search now runs five decisions deep, on a thread of its own. On the core thread it would make each colluder a slow lane too.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/learner.md) has the outline. These are the constants and special cases, for 31 members.
+
+| They cannot | Because |
+|---|---|
+| Force `full` in a burst, or `coded` at night | The load comes from the log. A median of 31 reports lies between the 6th and the 16th correct one. |
+| Push a correct lane out, or raise an alarm | Both need a majority |
+| Stall `leaderless` again and again | They get about one stall in two minutes for each network, and cannot feign a new one |
+| Feign an overload or a residual | Both lie between two correct reports, and their banks' waits enter no correct report |
+| Make a worse site look like the best leader's | A disputed link keeps both claims. The leader is judged by the lower ones of its own links, and a candidate by the higher ones. |
+| Slow the replayed network | Arms are ranked on the lower claims, and no link counts as longer than the longest that a correct member has |
+| Hide a report | Reports travel in lanes, so that would be censorship |
+
+| They can | Cost |
+|---|---|
+| Prevent a move of the leader, by disputing up to 15 links each | The leader stays until it fails |
+| Withhold votes, or serve ten members late, where a quorum without them needs distant members | What their crash would cost |
+| Move a correct leader, by delaying their lanes or their acks | One move in 128 epochs, after the first seven |
+| Vote or send rounds late | The fast path and `leaderless`: one delay each |
+| Move limits and residuals within the spread of the correct reports | Another arm where the scores are that close |
+| Send real load, within their lanes' limits | The cluster treats it as load. A load that slows each other protocol as much can keep a slow one that is not speculative (known issue B245). |
+| Lead slowly | About half a second for each that is caught. A tenth of the latency and one fetch go unnoticed, and so do stalls for a fortieth of the time. |
+
+`lie_metrics` in the lab attacks with knowledge of the code and the state. The colluders run about 25 combinations of false
+claims through six decisions each, on a copy of the learner, and sign the most harmful. That is a local search, so the harm that it
+finds is a lower bound. `slow_rounds` behaves until `leaderless` is chosen.

@@ -73,3 +73,75 @@ So residuals helped once, and the replay was wrong twice. The fix for noisy host
 
 **Not done.** The crate has 5,000 lines, against 5,300 before and a limit of 2,900: the monitor, the audit, the leader's rules and the choice of the replication mode remain as they were.
 The simulator's costs are not calibrated against this release on separate hosts, and no day is compared with the best static configuration.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/learner.md) has the outline. These are the constants and special cases, for 31 members.
+
+### The score
+
+A score is a replayed latency plus a learned residual.
+
+**The replay** runs three blocks of each protocol over the reported delays of all 465 links and of each voter. For each step it finds when the 21st or the last
+message reaches each member. The hosts' jitter and the links' queues add random delays, which hurt `leaderless` most, since it waits for every lane. Below 20 requests a second its rounds stop, which costs it two delays.
+The result is 7/8 of the worst bank's latency and 1/8 of the median bank's. A silent member's bank does not count, and a late one's only by its distance, or one member would choose for all.
+No protocol with a leader counts as faster than `zyzzyva` before its interval and residual.
+
+Each protocol is replayed with its own **interval**: 0.3 ms for each member plus a twentieth of the round trip, up to 10 ms. It grows up to 90 ms while
+proposals, votes and acks would take over a third of the median uplink. Early receipts are used where they gain 2 ms despite their bytes.
+
+**The residual** is what the replay misses. Each replica reports what its own terminals wait; a backlog counts as the time to drain it, and a refusal as the longest wait.
+An epoch's *error* is the median of those waits minus their replayed values. Suppose that `leaderless` is replayed at 180 ms and `zyzzyva` at 210:
+
+| Epochs | Protocol | Wait | Result |
+|---|---|---|---|
+| 1 to 3 | `leaderless` | 320 | The error of 140 lasts and becomes its residual, so `zyzzyva` wins |
+| 4 | `zyzzyva` | 230 | 20 are common to both. `leaderless` runs again, since the cause may have ended. |
+| 5 | `leaderless` | 320 | Its residual is 120 for 256 s, on this network and from half this load on. Then one epoch renews it or removes it. |
+
+An error counts from a tenth of the wait. For a protocol that is not *speculative*, it counts from half of the replayed latency, and only while the links are under 40% busy.
+The speculative ones are those that a single member can slow: `leaderless`, `sbft` and `cheapbft`. One slow epoch ends `sbft`.
+
+**A switch** needs gains that add up to 10%, or four in a row above 1.7%. `leaderless` scores 3% higher for its risk of stalls, and the others 8% higher than `zyzzyva`, which gains as soon as
+its fast path recovers. A token bucket permits six switches in a row, five more that save a third, and then one in 16 epochs. A switch to `zyzzyva`, or from a speculative protocol
+to one that is not, never waits. The reverse waits while the links or the CPU are saturated, and for one decision after the load has risen over fourfold.
+
+### A burst
+
+Under `coded` replication a member receives 30% of the bytes of `full`, but an owner that crashes can cost a view change. A decision would be too late for a burst. So the configuration holds the load from which
+`coded` is faster, and each lane applies it to the batches that it sees, within about 0.1 s. A lane also leaves `full` when its own links saturate.
+
+A backlog is assumed from 80% of the links and 72% of the CPU. Two epochs of waits far above the replay lower the busier resource's limit to nine tenths of its utilisation, and epochs without queueing raise it.
+For 256 epochs after an overload of the CPU, lanes use `coded` from nine tenths of that load on.
+
+### A slow member
+
+`leaderless` waits for every *active* lane, up to a timeout. A lane loses that status if a majority reports it later than the hop through a leader
+would be, or if its owner equivocates. It stays out for 1 s, or for 3 s if it has stalled rounds, and until it is on time. Its member forwards its requests, which takes one delay more.
+
+A stall also adds a view timeout to the score of `leaderless` for 1 s, unless it is the first and has dropped a lane. Each repeat on the same network multiplies these times by four, up to five times,
+and two minutes without one undo a step.
+
+### Early decisions
+
+A replica reports just before the epoch's planned end. It reports at once, and asks for the decision, if an active lane has failed or a leader has taken over from `leaderless`.
+It also does if the round trips to a quorum and to f + 1 members, or its egress queue, differ from its last report by half plus 15 ms for 200 ms.
+The block that orders the last member's request decides, or else the sixth after a quorum's. So ten faulty members cannot shorten an epoch. An epoch still lasts 200 ms.
+
+### Regrets
+
+A policy's *regret* is its ratio to the best fixed protocol of a condition, in the worst correct bank's p99. These are simulated with 31 replicas and `standard-frames.toml`, over all 21 conditions:
+
+| | `learned` | `zyzzyva` | `pbft` | `leaderless` | `prime` | `sbft` | `cheapbft` | `hotstuff2` |
+|---|---|---|---|---|---|---|---|---|
+| Geometric mean | 1.03 | 1.07 | 1.11 | 1.32 | 1.33 | 1.37 | 1.58 | 1.76 |
+| Worst | 1.64 | 1.56 | 1.53 | 3.55 | 2.98 | 1.87 | 5.42 | 3.18 |
+| p99 in ms at a round trip of 200 ms | 458 | 522 | 618 | 592 | 754 | 807 | 680 | 1,319 |
+| With one member crashed, at 100 ms | 306 | 361 | 360 | 306 | 426 | 516 | 506 | 631 |
+| With uplinks of 20 Mbit/s | 337 | 320 | 313 | 727 | 610 | 256 | 358 | 205 |
+
+The runs precede the rules for noisy hosts and shortened links. Each cell has one or two seeds, and a small bank about 50 requests, so differences under 7% are noise. `learned` is within 15% in 19 conditions. It misses on those thin uplinks, and on five regions with one seed of two.
+Fixed `leaderless` loses lanes in the initial step of the load. That flatters `learned`, whose mean is 1.05 if no regret counts as less than 1.
+
+Residuals changed the result in one of four conditions on `uneven-hosts.toml`, from 754 to 461 ms. They follow the median bank, so they miss what only a few banks suffer.
+The simulator is optimistic: separate virtual machines had two to three times its p99 on short links. The journal has every row.
