@@ -80,3 +80,45 @@ it no longer saw terminals that stayed at a distant replica (p99 315 ms, limit 2
 - A batch that fewer than k survivors have stays pending until its owner returns. Its requests settle when they are sent again.
 - Memory limits count a request's own length. A faulty terminal may sign version 3 without a remittance. By calculation, its 179 bytes then have a tree of 3 KB,
   so cached trees have a limit of their own. A proof of them takes 0.7 KB more.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/lanes.md) has the outline. These are the constants and special cases, for 31 members.
+
+### Replication
+
+Under `full`, every member gets each whole request. Under `coded`, it gets the fields that execution reads (the *compact form*), the signature and one shard of the remittance:
+about 300 bytes of a 1 KB transfer. An owner names a terminal by its row in the ledger, if the peer has committed that row.
+
+The signed header fixes a batch's mode and commits to all its forms. So a lane needs no agreement to change its mode in a burst.
+A batch stays `full` if coding would save under a tenth, as with short remittances. Executed batches become history.
+
+### Shards
+
+Member i gets *shard form* i, and any k = 9 decode the batch. The terminal has signed the root of the shards, so a member verifies its form alone.
+The owner encodes while it syncs, which adds no message delay.
+
+- **A replica acks and votes only with its own shard** or the full form. Execution takes any form.
+- **Only a quorum proves that a batch decodes.** A tip is *available* at a replica if it is certified there, or if its uncertified coded batches are that replica's own.
+
+So each commit leaves at least 11 shards at correct members. A replica that lacks its shard asks the owner, and then decodes it from those of f + 1 ackers or of all peers.
+That downloads nine times as much, so it starts at once only if the owner is silent or its lane is delayed. Otherwise it waits one fetch timeout, or four for
+uncertified batches beyond a quarter of `fetch_bytes_per_s`.
+
+### Which tip the leader proposes
+
+```text
+certified    batch ──► acks ──► proposal ──► vote
+optimistic   batch ──► proposal ──► vote             the acks travel while the proposal does
+```
+
+An optimistic leader proposes what it has acked, up to a round trip beyond the certified tip. If voters lack a batch, the whole cut waits. So a lane that has forked, queues,
+or was slow gets only certified tips for a while, which delays nobody else. If fewer than k correct members have an optimistic tip's shards, the view fails.
+
+### Fetching
+
+A replica that needs a batch asks one peer, then three, then f + 1, and accepts it only through a digest. Peers serve executed batches for a few seconds, and at least until
+their block is certified. Beyond a second and four round trips of lag, a replica uses catch-up, and beyond two seconds it is sent no coded batches.
+
+On a congested path acks overtake batches, and receivers ask for batches that are only queued. Only the sender can tell, so it keeps a *send window* for each peer, and sends no second copy
+of a batch in flight. A peer that reports no arrivals stalls only its own window.

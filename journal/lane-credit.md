@@ -73,3 +73,48 @@ saved under 1,500 only in the first second, and 3,500 to 12,400 afterwards. With
 | Lowering the learned egress when the whole cluster queues | An overload erased it. |
 | Learning more egress whatever the CPU load | 85 instead of 106 ms at half the executors' capacity, but 116 after an overload, while terminals are still away from home. That failed the recovery test. A step needs the CPU reserve, so the gain was given up. |
 | Advertising half of the free window | Forwards filled the window, and a small bank lost 5% in an overload. A quarter of the window is held back instead. |
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/lanes.md) has the outline. These are the constants and special cases, for 31 members.
+
+### Forwarding
+
+The share evens out the egress. Under `coded`, a request costs its lane about 14 copies, and its terminal's replica about 6. Each replica may send 1.1 times the mean, and *forwards* the excess.
+At 60,000 a second, a replica with 500 keeps all and offers room for 2,330 more. One with 8,000 forwards nearly all, but still answers its terminals.
+
+Forwards go to the lanes with the shortest paths to the leader, in proportion to their spare shares. Each lane grants its senders max-min fair parts of its window, and declines any excess unverified.
+A forward costs a message delay, so a replica raises its share while its links and CPU stay below 40%. A slow one lowers it, and one whose links queue also redirects its terminals.
+
+A forward ends only when it has executed. If a later one executes about a round trip sooner, or its target is silent for 350 ms, it also goes to another lane, and finally to the own one.
+That covers slow, crashed and censoring targets, while a stall of all lanes causes no copy. A request in two lanes executes once.
+
+### A burst
+
+A lane's *queueing delay* is its time to certification beyond the links' least round trips. Batches and blocks follow at a quarter of the median lane's, up to 50 ms, since fewer leave more for requests;
+`leaderless` keeps its clock. Above 300 ms, including execution, the window shrinks to what executes in time. Execution shows a large step too late, so a window also grows only as fast as its batches are acked.
+While the CPU is exhausted, it holds at most what executes in 2 s.
+
+### Overload
+
+A bank is *overloaded* if its requests have waited for `max_queueing_delay_us`, 1 s by default, or would at their recent rate. The client port then answers `busy` before it verifies a signature,
+until the wait is 150 ms, and terminals slow down. Administration and queries always pass.
+
+- Below capacity, a step of the load, a longer round trip or loss refuses nothing. The lanes with the longest waits get up to 1.4 times the others' window.
+- Until 20 s after failed members have returned, requests may wait 2.5 times as long.
+- While no block executes and CPU time is left, nothing is refused until the entry queue is full. A request that expires there gets `busy`.
+- Each bank gets at least 1/n of the capacity, and a member that floods forwards at most what a large bank gets.
+
+**The first 3 s of a threefold overload save only 60 to 85% of the later rate**, because latency grows and refused requests still cost packets (measurements).
+
+### Limits
+
+A faulty owner ignores its window, so receivers enforce limits too. These are one lane's defaults, with which all lanes use at most about 1.7 GiB.
+
+| Limit | The owner | A receiver |
+|---|---|---|
+| 24,000 requests, 26 MB and 500 batches a second | Forwards or queues the excess | Delays writing and verifying beyond 1.25 times the rate |
+| 12 MiB of unexecuted batches | The same, with a reserve for controls and heartbeats | Stores 1.5 times that, 3 times if proposed or weakly certified, and always what the next block needs. Keeps 12 MiB of party copies. |
+| An operation of 2,048 bytes, and 96 for each member | Refuses a larger one | Neither logs nor acks its batch |
+| Its share in an overload | Shrinks its window | Acks a flooding lane only up to half of the median lane's backlog |
+| An entry queue of 93 MiB, at most half for one bank, and as much for forwards | Refuses | |

@@ -39,3 +39,37 @@ lacks, so an owner that makes each peer ack a different position keeps the withh
 are certified elsewhere. That would start censorship timers against a correct leader. So each batch is named once: 6,650
 acks a second from each replica at 5 ms batches, whatever the load. Handling them is the largest item of a turn (18% of
 the benchmark's samples, mostly cache misses), so a longer batch interval is the way to cut it.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/lanes.md) has the outline. These are the constants and special cases, for 31 members.
+
+### The life of a batch
+
+| State | Meaning | What it proves |
+|---|---|---|
+| Sealed | The owner has signed, synced and sent it. That is its ack. | |
+| Acked | A replica has synced it and its unexecuted ancestors, and has verified them or seen them weakly certified. | |
+| Weakly certified | 11 acks, or a correct replica's vote for a cut that covers it | A correct replica has verified and stored it. |
+| Certified | 21 acks | 11 correct replicas store it, so all can get it. |
+
+An owner seals one batch in each interval of the learner, and at once under light load. Empty *heartbeats* advance ledger time.
+
+- A batch with an invalid signature is never acked, nor are its descendants.
+- A replica votes only for tips that it has acked, so a correct replica stores every committed batch.
+- Execution follows the hash chain from the committed tip, and an ack never counts for another fork. Two headers at one position close the lane for a time.
+- An ack counts only as long as the key and the disk behind it.
+
+Acks are unsigned, go to all, and are repeated. Most are *tags* of 11 bytes: a lane, a position and a hash of the digest under a key that is new in each message.
+The leader gets digests, and so does a member that cannot resolve the tags of f + 1 ackers.
+
+### Verifiers
+
+CPU time is *scarce* at a replica whose cores are over 40% busy while the cluster is: it carries over a ninth of its rate limits, or ticks or queues lengthen its intervals.
+It is also scarce, for five minutes, at any load at which the replica's verifications have queued.
+
+Only f + 3 members then verify a lane at once, and a leader with spare capacity. The others ack once the batch is weakly certified, and verify it themselves if that is
+about a round trip late. An optimistic leader's votes hardly wait, since those acks travel with its proposal. Certification takes one more message delay.
+
+While CPU time is scarce or its links are 60% full, an owner also gives the signatures only to those verifiers, and replaces any that are late. The others get a *thin* form,
+with one shard of the signatures, and fetch them if they must verify. Any 9 forms decode them, so they survive as remittances do.
