@@ -37,3 +37,15 @@ Each thread instead binds a second socket on first use, which dials and accepts 
 Each of a peer's three connections was dialed alone. After the peer's restart, the first new one reported the link as connected while a
 stale one still dropped messages. The restart test failed in 15 of 600 runs on a busy machine. With one dialer for all three, the
 unchanged test passed 1,500 of 1,500, and the replica resends its state once for each reconnection instead of three times.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/links.md) has the outline. These are the constants and special cases, for 31 members.
+
+A host name is resolved again while its link is down, and its addresses are tried in turn. A failed lookup keeps the last ones.
+
+| Case | What it needs |
+|---|---|
+| A name with an IPv6 address | `wulan init` listens on `[::]`, which accepts both families. A replica warns at its start if its advertised address misses `peer_listen_address` or `client_listen_address`. |
+| An IPv4 and an IPv6 member | One of the two hosts needs a route in the other's family, and with `tcp` both do. It dials from an ephemeral port. |
+| A new name or port | `wulan admin set-addresses` |

@@ -91,3 +91,82 @@ The median host retransmitted under 40 packets a second. The tail lay mostly in 
 At b8e1939, with those rewrites, the default policy and default settings, one run saved every request. Its p50 / p99 was 573 / 741 ms at 200 ms,
 655 / 1,098 with 2% loss including its first second, and 684 / 872 with 5% after that. The jump from 50 to 200 ms had 627 / 918.
 Under loss the links' hops were hardly slower (to the leader, p50 112 against 109 ms). The median rose in the wait for a proposal, from 17 to 124 ms.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/links.md) has the outline. These are the constants and special cases, for 31 members.
+
+### Guarantees
+
+| Property | Rule |
+|---|---|
+| Size | Up to 16 MiB. A larger message is logged and dropped. |
+| Delivery | At most once, in any order. A lost packet delays only the messages in it. Within one priority, messages leave in the order queued. |
+| Reliability | A message arrives unless the link closes, is replaced, or its queue is full. |
+| After a drop | `Receiver::handle_connected` runs after each connection, and after a full queue has drained to half. The caller then resends. |
+| Shares | `Control` goes first. Peers share the rest of a full uplink equally, and one that downloads gets a third more. The `tcp` transport leaves the shares to TCP. |
+| Isolation | A slow peer fills only its own queue. |
+| Failure | A link closes after 3 s without an acknowledgement. A restarted peer is connected again within 0.25 s plus 2 round trips, however long it was down. |
+| A Byzantine peer | Holds at most 20 MiB of incomplete messages for each priority, and 10 MiB of parity and its sources. Packets above its rate limit, or above 8,000 messages a second, are dropped. A malformed frame closes its link. An invalid signature in its batch or forward closes it for 2 s, doubling to 16 s. |
+| A flood of handshakes | Each thread accepts 50 a second from anyone. A peer that proves its configured address has its own allowance. Another cluster's handshake fails, because the ALPN name holds the cluster id. |
+
+### Packet size
+
+A link starts with payloads of 1,200 bytes, and searches for the largest size up to `packet_bytes` that its path carries. With
+`packet_bytes = 8900`, a peer behind jumbo frames gets that size after one round trip. One behind plain Ethernet gets about 1,450, and the
+log says `discovered the path MTU`. The metric `member_packet_bytes` shows each result.
+
+If the MTU falls later, the link searches again and splits the lost fragments anew. That delays messages by a few round trips, and loses none.
+
+### Packets
+
+A host is limited in packets as well as in bytes. So a link sends everything that is queued as one burst, in which only the last packet is short:
+
+```text
+| ack | vote | batch ........ | batch ..................... | batch ... |
+  full packet                   full packet                   short packet
+```
+
+A busy replica sends one burst in each tick. The metric `sent_packets_total` counts each kind of packet.
+
+### Loss
+
+A packet counts as lost only when a later one is acknowledged, so a stall or a longer route causes no retransmission. A retransmission
+costs a round trip. To avoid that, a link that measures random loss adds parity packets, from which the receiver restores what is missing:
+
+```text
+sent       1  2  3  4  P  5  6  7  8  P  9  P     P     P
+received   1  2  -  4  P  5  -  -  8  P  9  P           P
+restored               3                    6, 7
+```
+
+| Link | Data packets for each parity packet |
+|---|---|
+| 200 ms, 5% loss | About 5 |
+| 200 ms, 2% loss | About 8 |
+| 50 ms, 0.1% loss, under load | About 20 |
+| Over 120 ms, no loss | 8, because the onset of loss is seen a round trip late. `preventive_redundancy = false` saves those 15% of the bytes. |
+
+There is no parity for `Bulk`, for losses in long runs, or near the link's capacity, where it would cause more delay than it saves.
+
+Reordering is not loss. Once a packet that counted as lost has arrived, the link lets packets be overtaken by up to 30 ms. quinn itself
+discards a packet that more than 128 others have overtaken.
+
+### The emulator
+
+`Network::set_link_conditions` changes real packets before they reach the socket, and needs no privileges.
+
+```json
+{ "peers": [{}, { "delay_us": 100000, "jitter_us": 5000, "loss_ppm": 20000 }], "bandwidth_mbit": 500, "isolated": false }
+```
+
+| Field | Effect on what this replica sends |
+|---|---|
+| `peers[i].delay_us`, `jitter_us` | One-way delay, plus a uniform extra of up to the jitter. Packets keep their order, also when the delay falls. |
+| `peers[i].loss_ppm` | Independent loss of each packet. **Not applied to TCP connections.** |
+| `peers[i].reordering_ppm`, `reordering_delay_us` | Delays that share of the packets further, so that later ones overtake them. Not applied to TCP connections. |
+| `peers[i].max_packet_bytes` | Drops larger UDP payloads, as a tunnel does. |
+| `bandwidth_mbit` | One drop-tail queue of 50 ms, shared by all peers. |
+| `isolated` | Drops everything, in both directions. |
+
+A busy thread releases a delayed packet up to a twelfth of a tick late, and at most 2 ms. The lab and the benchmarks use the emulator.

@@ -83,3 +83,23 @@ Weaknesses:
 - At 200 ms, a probe or a saturating bulk transfer still overflows a 50 ms buffer: 2 to 3% of the packets are sent again.
 - Where the data fits but its parity does not (600 Mbit/s, 200 ms, 2 and 5% loss), the batch p99 is 0.45 and 0.65 s, against 1.3 to 1.6 s before.
 - It is still not fair to TCP.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/links.md) has the outline. These are the constants and special cases, for 31 members.
+
+A link has no slow start, so a step of the load or of the round trip waits for nothing. It sends in paced bursts, and lowers its rate only
+on evidence of a bottleneck: a growing one-way delay, repeated overflows of a buffer, or heavy loss. It then drains the queue, and probes
+upwards until the limit is needless.
+
+A broadcast also measures the capacity, before any lasting queue forms:
+
+```text
+sent       ||||||||                  500 KB within 2 ms
+arrived    |  |  |  |  |  |  |  |    over 8 ms, so the bottleneck carries 500 Mbit/s
+```
+
+What most links see at once is at the replica's own interface, and limits them together. Anything else limits one link,
+and only if it lasts: a link keeps 80% of its peak rate for one to two seconds, because a stall of either host looks like a slow path.
+The metric `egress_ratio` is the send rate over the measured capacity, or the network thread's share of time if that is higher.
+The thresholds are in `crates/network/src/egress`, and the journal has the alternatives.
