@@ -90,3 +90,41 @@ So the reads are gone, but the gain in CPU time is within the noise, and far fro
 in tmpfs, and cache misses on the entries. History is still written twice. Writing it once would make the log the history again, with the problems above.
 
 The pool of recycled log files kept its highest size for good. It now halves whenever a snapshot interval has not needed it.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/storage.md) has the outline. These are the constants and special cases, for 31 members.
+
+### Segments
+
+A background thread appends certified blocks to the two files of the open segment. When that closes, it *seals* them with a sync and a
+rename. They never change; a repair replaces them.
+
+A *fragment* is such a pair of files for any run of blocks: those from peers, and those of the open segment that a snapshot removes from the log.
+Sealing then merges all copies, and keeps the most complete form of each batch. It waits 5 s for a missing shard, and is repeated when that arrives.
+
+A file is a sequence of items, a table of heights, and a footer. Each reference to bytes has their offset, length and XXH3 checksum, so a read
+also detects misplaced bytes. The footer names the cluster, the heights and the digest of the last header, which proves all the rest.
+`.blocks` files are equal at all members. `crates/storage/src/history/segment/format.rs` defines the layout, version 5.
+
+### Scrub and repair
+
+Three mechanisms find a loss:
+
+- Every read verifies its checksums, and after a failure the whole segment.
+- File lengths are compared once a second for up to 5,000 segments, and in three minutes for a million. After a start, a member is not healthy until it has read every footer.
+- The *scrub* verifies all checksums past the page cache, once in `scrub_period_s` and at 10 MB/s or more. A pass starts at most once an hour, or once in a shorter period,
+  and continues after a restart. `wulan audit` also verifies digests and signatures.
+
+The fault margin holds as of the start of the last finished pass. That *scrub age* stays below two periods.
+
+Damage to an item costs its block, and damage to a footer its segment. The file is read again after 1 s to 10 minutes, in case the error passes, and an empty
+`.damaged` file tells the next start. Lost blocks and shares come from the own archive or from peers. A loss in `remittances/` or `checkpoints/` only slows queries.
+
+| In `wulan status --json` | Metric | Meaning |
+|---|---|---|
+| `missing_height_count` | `missing_blocks` | Required blocks that cannot be read |
+| `damaged_height_count` | `damaged_blocks` | Those of them that were stored |
+| `missing_share_count` | | Blocks that lack the own form of a batch |
+| `own_scrub_age_s`, `scrub_pass_count` | `scrub_age_seconds`, `scrub_passes` | The scrub age, and the passes since the start |
+| `failed_step_count` | `storage_failures` | Failed steps of sealing, pruning and the scrub, which are repeated |
