@@ -59,3 +59,48 @@ Single runs of four real processes on one saturated machine, with data on tmpfs:
 | A retention of 30 s at 5,000/s, for 180 s | 143 to 156 MB of history. The data directory held 273 to 432 MB, in steps of a 64 MiB log file. Its troughs rose from 273 to 299 MB, which was not traced. |
 | A disk wiped in that run | The margin was 1 again within 22 s, and all 900,843 requests were saved. |
 | One archive of four, lost with its member's disk after the retention | Nothing had been pruned, and 100 of 100 rows were read. |
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/history.md) has the outline. These are the constants and special cases, for 31 members.
+
+### When history is deleted
+
+Execution cuts the chain into *segments*, which each member seals into files. A segment closes after an eighth of the retention, after an hour
+(`--max-segment-duration-s`), at about 256 MiB or at 65,536 blocks. A snapshot closes one of 32 MiB or more. A block that changes keys is a segment of its own.
+
+The watermark passes a segment when both of these hold. It never decreases.
+
+1. **The segment has expired.** Its age counts from its closing, on a clock that follows ledger time but skips every step of over 60 s. So neither
+   a jump of the clocks nor a long outage of the cluster expires anything.
+2. **A quorum has attested to archiving it.** Each replica orders the height up to which its archive has verified copies. That leaves 11 correct archives, and ten liars
+   can neither raise the watermark nor hold it back. A rejoin, a key change or an unavailable archive voids the member's attestation until its archive answers again. That of a replica that is down stays, since it counts among the ten faults.
+
+A member deletes the segments below the watermark, but no block after its own latest snapshot. It waits for no peer: a bank that was absent for longer than the retention
+restores its history from the archives. An outage of more than ten archives stops pruning at once, until the disks fill.
+
+A member with a full disk refuses requests. It still orders its attestations, a heartbeat every 30 s so that history ages, and its own bank's
+proposals about the retention, suspensions, freezes and revocations. If it cannot execute at all, it prunes to the watermark that 11 peers report.
+
+### Quotas
+
+Only age deletes, so a flood could fill the disks. `--quota-bytes` states the history for which each member has space. A bank or a lane
+may then use four times what remains free of it, so the largest user is refused first, as `busy`, and the others continue. Its payments resume as history expires.
+
+Each owner reports what its lane has carried for each bank, and the ten largest reports of other lanes may be lies. A bank that exceeds its limit only
+with those keeps a 31st of the free space in each lane. So a bank that fails over through all lanes leaves 7% of the quota, and liars restrict a bank only with bytes that their own lanes have carried.
+A lane that carries 256 MiB beyond its limit is closed for 30 s at a time. The bytes are an estimate from the batches: leave space for
+blocks without requests, snapshots, caches and the reserve.
+
+### Repair and the fault margin
+
+Ten times a second, a replica compares what the ledger requires with what its store has verified. It fetches missing and damaged blocks from any peer, latest first.
+It then asks each lane's owner for its missing shards. If the owner is down, lacks the batch or is 2 s late, it decodes the shards of nine others, which takes nine times the bytes.
+Shards that yield no remittance yield a proof of that, which it stores instead. Repair runs at the background rate, and pauses when disk space is low.
+
+A member is `missing_history`, and lowers the fault margin, while it lacks a required block or share. Only the shares of blocks that it has executed in the last 15 to 30 s are
+exempt, because their commit quorum has them. **At a margin of m, m more disks may be lost.** That holds as of the oldest scrub among the healthy members,
+whose age the status shows as `scrub_age_s`: damage is unknown until it is read. A member that hides a loss is one of the ten faults.
+
+An archive may share its member's disk, so the margin covers archives too. A member that has ever attested is also `missing_history` while its archive
+is down, has not started or lacks a pruned block. Blocks that were pruned under a waiver, and excluded ones, need no archive.
