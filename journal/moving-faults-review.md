@@ -69,3 +69,26 @@ Signing on request left two weaknesses:
 - After any change, each peer could demand up to 256 signatures from the core every 500 ms, indefinitely, and only for the 256 blocks below the change.
   Now a job signs at most 64, and none if the member stores the lowest block, so the demand ends when its history is filled. Any stored child
   also proves the headers, so the distance to the change no longer matters. A request still costs up to two block reads.
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/thresholds.md) has the outline. These are the constants and special cases, for 31 members.
+
+The faulty members may change. If a statement outlived its member's repair, it would
+make f + 1 with those of the next f faults. So each statement has an *author*:
+
+| Part | Comes from | Rises with |
+|---|---|---|
+| Member | The link | |
+| Key generation | The receiver's driver, from the transport key that authenticated the message | A replacement of that key, once it is executed or its proof is known |
+| Incarnation | The ack, or the position of an owner's batch. For other messages, the receiver's state on arrival. | An executed rejoin, new signing key or closure of the lane |
+
+**A statement counts only while its author is exactly the current one.** A claim of a later incarnation is dropped, not kept. A correct
+member repeats its acks, so a receiver that is behind loses only time.
+
+Three things outlive a repair:
+
+- **A conclusion.** A stored batch that f + 1 acks have proved valid stays valid.
+- **Votes and signatures in their epoch**, because others may hold them in a certificate. An epoch accepts only the keys with which it started.
+  Messages for the next 4 epochs are buffered, and are dropped if their author ends first.
+- **Ordered records**, such as complaints, accusations and the timestamps behind ledger time. They are part of the replicated state, and expire by its rules.
