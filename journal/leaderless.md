@@ -85,3 +85,63 @@ Each was switched on for view 0 alone. The simulator ran up to 200 seeds at n = 
 | A second vote for another derived cut | Caught | Not run |
 | A fetched cut is adopted on f votes | Caught | Not run |
 | Header signatures are not verified | Caught | Not run |
+
+## The detailed rules at bcc580e8
+
+[The manual](../docs/leaderless.md) has the outline. These are the constants and special cases, for 31 members.
+
+### Rounds
+
+In each round, every member seals its requests, and signs, syncs and sends one *header*. The signature is a `Proposal` vote whose slot is the round. A header names:
+
+- **The own tip.** Under load that is the batch of one delay ago, which its verifiers have. While the uplink queues, it is the certified tip. So a slow lane delays only its own requests.
+- **Citations:** the certified tip of each lane that is inactive, was omitted in this epoch, or has waited for half of `view_timeout_us`. One correct active lane thus prevents censorship.
+- The executed slot, and how long the signer has been ready to close the epoch.
+
+The cut has each lane's highest tip in the headers of the epoch's `active_lanes`. A replica treats it as a fresh proposal.
+
+**Pacing.** Members seal a round at the same real time, every `block_interval_us` or the median tick, without a wall clock. A header left half a round trip before it arrived,
+which shows its sender's schedule. Each member drops the f earliest and f latest schedules, and moves halfway to the midpoint of the rest. It seals at once a round that f + 1 others have.
+A lane that is usually late seals earlier by its `round_leads_us`.
+
+Rounds pause 16 intervals, or at most 500 ms, after the last request. The request that restarts them takes one delay more.
+
+### Faults
+
+A lane is *ready* once its header is here, its own tip is stored and its citations have f + 1 acks. Its *lag* runs from when a quorum of lanes was ready. It is *late* after the sum of:
+
+- RTT / 4, at least 30 ms; or three times a lag that f + 1 lanes have recently reached, up to 150 ms, since busy hosts are late in turn;
+- two syncs and the block interval;
+- its distance beyond a quorum, up to 150 ms.
+
+A replica then *names* the lane to all peers, and withholds its vote. If a quorum names it, the cut omits it. If so many vote that no quorum can, or after a further timeout, the cut has it.
+So a quorum votes for one cut, which keeps at least f + 1 lanes. A member that has already voted with the lane derives that cut too.
+
+A lane that is omitted for 200 ms has *failed*, which ends the epoch. The learner drops it. It drops a lane that is only late too, unless the
+others would then use over 75% of their links. An inactive member forwards its requests.
+
+| An active lane | Response |
+|---|---|
+| Is late, crashes, or names a missing or invalid batch | Omission of the signer, never of a cited lane |
+| Keeps its header from some replicas | They fetch it, or a cut with f + 1 votes |
+| Splits the votes | Fall-back |
+| Signs two headers for a round | Fall-back at once. The pair is evidence. |
+| Cites batches that most replicas must fetch | Fall-back without blame, since the cited lane can cause this too |
+
+**Fall-back.** Once rounds have been slower than a leader for RTT + 100 ms, or a usual timeout expires, replicas request view 1. View v is `zyzzyva` under entry v − 1 of `leader_order`.
+That accuses no leader, and ends the epoch. Blocks still name `leaderless`.
+
+### Epochs
+
+Both epochs run during a hand-over. Tips are cumulative, so a request in a void slot is also in the next epoch's cuts.
+
+```text
+epoch e       … d   d+1   …   c-1   c (closes)   void
+epoch e + 1                         1            2   3 …
+                └── d commits and executes ──┘
+```
+
+Distant members execute the decision block d later. Its headers show in which round c the last lane will, at most 150 ms after the median one, and all members start the next epoch then.
+They allow the whole 150 ms while any lane is inactive. After a leader, each member starts when it executes d. A new leader starts at once.
+
+A cut closes the epoch once every active lane is ready to, or f + 1 have been for an eighth of `overlap`. So faulty lanes cannot close it early, and it orders until it closes.
