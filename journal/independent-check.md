@@ -188,3 +188,33 @@ Left as it is:
   detected as damage.
 - The `tcp` transport limits concurrent handshakes, but not their rate or a peer's receive rate.
 - A replica that listens on IPv4 cannot reach a member that has only an IPv6 address.
+
+## The workload and the checks as of release 0.5.0
+
+| When | The client |
+|---|---|
+| 20 times a second, in bursts | Sends transfers of which a third overdraw, balance reads, freezes, retries before and after expiry, ids reused with another body, one reference under two keys at once and again during a freeze, payments that are dated, instant, postdated, about to expire or finally rejected, returns that together exceed their credit, inconsistent encodings, requests that are expired, too early or beyond a key's permissions, and lookups that race an expiry. It encrypts each request anew, and fetches remittances as the payee. |
+| Every second, for each bank | Sends a *probe*: a request that goes only to that bank's replica |
+| At fixed times | Pins each replication mode, or leaves it to the policy. Most faults meet `coded`. Closes three days, each too early and then twice at once. Replaces a bank's keys while a thief pays with the old admin key. |
+| In the last phase | Pays every reference again, reads every balance, looks up every id at three replicas, and fetches every remittance, each day's positions, and every replica's statements with their signed summaries |
+
+| Check | Fails if |
+|---|---|
+| `signatures` | An accepted receipt lacks f + 1 distinct signatures by the keys of its epoch, or its Merkle path; an accepted remittance, or proof of an inconsistent encoding, is wrong; a replica that was never Byzantine sent any invalid reply |
+| `durability` | No final lookup finds a saved request at its position, unless f + 1 correct replicas have pruned it; two entries share a position; a correct replica's statement differs from the receipts |
+| `linearizability` | A sequential ledger gives another outcome, or none because the key is revoked; a request precedes one that was saved before it was sent |
+| `single_execution` | An id was consumed at two positions |
+| `finality` | An executed request also has another outcome, or even one correct member signed its absence |
+| `headers` | A height has two headers, an epoch has two protocols, or the headers do not form a chain |
+| `feeds` | A page of a feed has a valid proof but differs from the receipts, whichever replica sent it |
+| `references` | A reference settled twice in one bank, or a correct replica calls a settled one unused |
+| `repeats` | A repeat of a settled payment is not `already_settled` with the first one's position, or any other request is; a payment outside its lifetime got a verdict |
+| `returns` | A settled return does not reverse a settled transfer, or a credit's returns exceed it |
+| `encodings` | A block holds an [inconsistent encoding](../docs/wire-format.md#inconsistent-encodings) that was sent only to correct replicas |
+| `remittances` | At the end no replica proves a settled transfer's remittance, or its inconsistent encoding; fewer than n − f − 2 or k audits pass, so some payload of the lab's load may be lost |
+| `service` | A probe took longer than the [stated bound](../docs/guarantees.md#progress), although its bank's replica and all but f others were correct. A round is the scenario's round trip and jitter, plus 10 ms. |
+| `key_changes` | The certified keys differ from those of the applied replacements |
+| `days` | A day closes twice; its certified positions do not sum to zero; even one correct member signed a summary that differs from the receipts |
+| `lab` | The lab's own checker found a violation |
+| `audit` | An audit fails, or none passes up to the last receipt |
+| `coverage` | A request's fate is unknown, or the record has too few receipts, conflicts, retries, absences, lookups, repeats, inconsistent requests, days or key changes, or too few epochs and proven version 3 remittances of each replication mode. Every correct bank must have been served. Under `rotate` it needs all seven protocols. |
