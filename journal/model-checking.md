@@ -37,3 +37,27 @@ Both became part of the definition of a faulty member. No code enforces them.
 2. **A pending batch can outlive its only correct holder.** A faulty member and one correct holder make a third replica ack the compact form. The first is repaired,
    the holder fails, and the batch commits without a correct full copy, or halts the ledger after a restart. The fetch that follows a rejoin narrows this, but it is skipped at a quorum of
    acks and forgotten in a restart. Coded batches have no such state, since each voter stores its own shard.
+
+## State counts and times
+
+CI also visits 1,544,356 states of `references` in 17 s, with five ticks, lifetimes of up to two and tables of two records. With `is_two_phase` it has three ticks, and the larger bound four.
+The variants of `Defect` are ten weakened rules for references, five for reservations, two ways in which a statement outlives its author's repair, five weakened safe-value rules, three unsynced records, three weakened assumptions and seven weakened rules for shards.
+
+Times are from one run on a shared, saturated AMD EPYC machine: on one thread in CI, and otherwise on six.
+
+| Model | n | Views | Repairs | States | Seconds | In CI |
+|---|---|---|---|---|---|---|
+| `lane` | 4 | | 2 | 201,904 | 1.4 | Yes |
+| | 4 | | 3 | 1,394,000 | 8 | |
+| `slot` | 4 | 3 | 1 | 581,905 | 7 | Yes |
+| | 4 | 2 | 2 | 60,960 | 0.4 | Yes |
+| | 4 | 4 | 0 | 2,986,511 | 17 | |
+| | 4 | 3 | 3 | 13,403,769 | 76 | |
+| Coded `slot` | 4 | 3 | 0 | 291,492 | 6 | Yes |
+| | 4 | 2 | 2 | 291,081 | 3 | Yes |
+| | 4 | 4 | 0 | 12,762,241 | 211 | |
+| | 7 | 2 | 0 | 446,983 | 14 | |
+| `shards` | 4 | | 3 | 86,089 | 0.3 | Yes |
+| | 7 | | 1 | 26,958 | 0.2 | Yes |
+
+CI also checks two views at n = 7, and both `slot` models without the fast path.
