@@ -64,3 +64,40 @@ are all slow (the test for that failed, and now has three), or where a replica s
 
 Comparing replicas' estimates looked simple and is wrong: a retry of a request that has executed is answered in one round trip,
 and a raced copy is answered as soon as the other lane commits it. A fair sample needs a request that goes to the alternative alone.
+
+## Timers and example traces
+
+Here the standbys are replicas 7 and 12, a round trip of 50 ms away, and a request usually takes 170 ms. The home replica falls behind,
+recovers, and later crashes:
+
+```text
+ 0.00 s  A -> home
+ 0.26 s  A -> 7               A is late, so a standby gets a copy: a hedge
+ 0.31 s  receipt from 7       the terminal moves to 7
+ 0.70 s  B -> home and 7      a probe, repeated every 2 to 3 s
+ 0.92 s  receipt from 7       it stays there
+ 1.40 s  C -> 7               220 ms; a hedge would go to 12
+ 9.00 s  K -> home and 7
+ 9.17 s  receipt from home    it returns
+20.00 s  X -> home
+20.05 s  connection closed
+20.05 s  X -> 7               a failover, without a timeout or a handshake
+20.27 s  receipt from 7
+```
+
+Had the whole cluster been slow at 0.26 s, replica 7 would have declined the hedge, and the terminal would send it no other for about 7 s.
+A home replica that has [too many terminals](../docs/configuration.md#client_port) or knows that it lags does not wait for hedges. It adds a `redirect` notice
+to a reply, and the terminal uses its standby for 2 to 4 s. A standby that redirects changes places with the other. One that proves much slower
+than the home replica is replaced.
+
+| Limit | Value |
+|---|---|
+| A request is late after | 1.4 times the usual latency plus 20 ms, half as long again at a standby, and at most 1 s |
+| Hedges and probes | 5% of requests plus one in 2 s, with a burst of four |
+| An unanswered request goes to further replicas | From 1.5 to 1.8 s, doubling their number in under a second; five times as slowly if its replica reports a delay |
+| A correct replica is reached, if the first ten are dead, silent, refusing or forging | Within 5 s |
+| The same, if they falsely report a delay | Within 24 s |
+| A connection is closed | After 10 s of silence while it owes a reply, or 45 s without an ack of a TCP keepalive |
+
+After `busy`, deferred requests leave 50 ms apart. `Client::claim_local_refusal` tells a Rust caller that it need not even sign a request.
+On TCP a request and its receipt cost four packets, because a terminal sends too rarely for an ack to travel with data.
