@@ -104,3 +104,25 @@ larger prefetch jobs, and an index whose insertions can be prefetched. The lab a
 
 **State transfer now finishes at 60,000 a second, but a serving peer reached 2,078 MB.** At 40,000, before these changes, it took 98 s and
 1,665 MB. The peers' memory rises by 150 to 200 MB for about 20 s at a time. We suspect filter merges and the allocator's purge delay, and did not trace it.
+
+## Layout and read costs
+
+Records are kept in pages of 16,384, which are chunks of the [snapshots](../docs/storage.md). A full page is written once, later snapshots link to it, and it leaves memory.
+Of a table's last page, a snapshot rewrites at most 4,096 old records. A filter in memory maps a reference to the 64 records that may hold it. It is built from an index
+at the start of each page, which has its own checksum.
+
+| The reference is | Disk reads |
+|---|---|
+| New | None, except for one in 175,000 while its bank holds 25 million, and in proportion |
+| Held, and younger than the latest snapshot | None |
+| Held, and older | One of 3.5 KB for each copy |
+
+Execution does no I/O. Background threads probe the filters and read the records while a batch is being ordered. A block that still lacks a record is undone, waits
+for the reads, and runs again. Each read is verified by a checksum in memory. If it fails, a query is refused as `not_ready`, and execution stops the replica,
+whose next start fetches the page from peers.
+
+Each snapshot has N / 16,384 links for N records. A restart reads a tenth of each page, and a replica with an empty disk fetches the pages at up to
+`served_bytes_per_s` from each peer. A renewal copies a record into the table of the payment's lifetime.
+
+`wulan genesis` writes `parameters.time_zone` and `reference_capacities`. `references` and `instant_references` hold every bank's `window_us` and default `capacity`.
+A genesis without `references` has equal shares of 64,000,000.
