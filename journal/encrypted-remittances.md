@@ -60,3 +60,20 @@ And the lab's terminals share seeds within a process, while separate ones would 
 ## Left out
 
 Sealing the two key files to each terminal's key, through the ledger, would save copying them. Token keys cannot decrypt, and every terminal would get the reading key.
+
+## Reasons for the construction
+
+```text
+seed ──HPKE──► payer's bank, payee's bank, regulator       once an hour for each process and pair of banks
+  └─HMAC(request id, accounts, amount, nonce)─► payment key ──AES-256-GCM──► text
+                                                    └─SHA-256─► commitment
+tag key ──HMAC(reference)──► key ──AES of the text's digest──► content tag
+```
+
+| Choice | Reason |
+|---|---|
+| HPKE's ephemeral keys derive from the seed | A reader seals the seed again, and so verifies the other readers' copies. |
+| The payment key covers the request | A copy of the envelope in another payment does not decrypt. |
+| The commitment | AES-GCM alone lets one ciphertext have two keys. |
+| The tag is keyed, and reversible | No rival can test a guess, and a terminal can convert a stored request's tag to another key. |
+| The entry replica checks the readers | Once a request is ordered, every member has stored it. A replica that is cut off may miss the activation, so it answers plaintext with `not_ready` once it knows any bank's keys. It may also miss a revocation, and then admits the revoked key. |
