@@ -44,3 +44,18 @@ The second build also had a cheaper sealer. This favours the present lab in a co
 
 A receipt of a block with 4,096 entries takes 1,327 bytes, of which 726 are signatures. A further one for the same session and block now takes 438. Above
 16,384 entries a receipt needed TCP, and now takes two datagrams. Half-aggregated signatures would save 320 bytes, but no standard library verifies them.
+
+## Internal limits
+
+| Limit | Value | Beyond it |
+|---|---|---|
+| Unverified signatures of one connection, approvals included | 1,024, or 64 before it has shown an enrolled key | Reading pauses |
+| Requests that await verification or the core thread | 8 MiB in each queue | `busy` |
+| Shards of queued requests | 128 MiB | They are computed again for the batch |
+| Partly received messages over 4 KiB | 64 MiB for connections that have shown an enrolled key, and as much for the rest | `busy`; the connection closes |
+
+Among another bank's requests, those that no lane has ordered within 1 s have priority. The banks' queries that wait for the disk are served in turn.
+Conflicts and expired requests count against a second set of the terminal's and the bank's rate limits, and repeats wait for the disk in a second queue.
+A connection has shown an enrolled key once it has been sent a receipt or an answer.
+
+In `scenarios/many-terminals.toml`, four replicas served 400,000 terminals at 24,000 requests a second. One had 192,000 of them, and none exceeded 1 GB, without the memory reserve.
