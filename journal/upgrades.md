@@ -71,3 +71,19 @@ Once, 31 replicas of 0.1.0 were killed at 3,000/s. All were ready 3.8 s after th
 The sample runs in virtual time that continues from its ledger time. With real processes, the hold after a clock jump
 would make the test 26 minutes slower each year. It found that a late member called itself ready at the boundary, because
 the restart of its lane looked like progress.
+
+## Agreeing on the last old block
+
+Logs end at different heights, and a receipt proves only that one correct member has logged its block. **No block with a receipt is lost, whatever f members claim.**
+The `migration` crate ensures that before the replica starts:
+
+1. Each member replays its log under a frozen copy of the old rules. Blocks that f + 1 logs hold get a certificate.
+2. It signs a report of the votes and locks that its log holds beyond its last certified block.
+3. From the reports of a quorum, the rule of the old protocol's view change selects every cut that any member may have committed. Executing those cuts
+   yields the very blocks that the old release would have signed. A block that a member invents has no such votes, and is ignored.
+4. The members agree on the last block, in views with a rotating leader. That needs a quorum.
+5. Each converts the state after that block into a version 5 snapshot, and reads it back. Once f + 1 have signed the same snapshot, it deletes the old ones and starts.
+
+The learners of versions 1 and 2 are gone, so no cut determines their blocks. If a quorum holds no vote beyond a certified block, that block is the last. This is usual
+if no terminal was sending, except under `hotstuff2` and `leaderless`. Otherwise step 3 waits for all members and takes the longest log. It verifies every request's signature,
+executes the entries, and checks the epoch, the ledger time and any key change. A member that invents a block can thus only order validly signed requests, as a leader can.
