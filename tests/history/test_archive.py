@@ -85,6 +85,8 @@ def read_ciphertexts(cluster, bank):
 def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         height = pay_absent_member(cluster, is_heard=False)
+        # Pruning waits for the shares, but an archive may decode its remittances later.
+        cluster.wait_for_archive(height, 2)
         ciphertexts = read_ciphertexts(cluster, 2)
         files = b"".join(map(Path.read_bytes, cluster.get_home(2).glob("archive/*/*/*.*")))
         assert all(ciphertexts[name] in files for name in cluster.payments[0])
