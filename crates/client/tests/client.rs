@@ -44,7 +44,7 @@ static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 async fn serve_datagrams(
     keys: TestCluster,
-    socket: UdpSocket,
+    socket: Arc<UdpSocket>,
     mut endpoint: ReplicaEndpoint,
     behaviour: Behaviour,
 ) {
@@ -77,6 +77,7 @@ async fn serve_datagrams(
 async fn serve_terminals(
     keys: TestCluster,
     listener: TcpListener,
+    datagram_socket: Arc<UdpSocket>,
     id: ReplicaId,
     mut behaviour: Behaviour,
 ) {
@@ -87,13 +88,15 @@ async fn serve_terminals(
             .then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()),
     );
     let acceptor = TlsAcceptor::from(Arc::new(config));
+    let mut datagram_tasks = JoinSet::new();
     while let Ok((stream, _)) = listener.accept().await {
         let Ok(mut stream) = acceptor.accept(stream).await else { continue };
         if let AnswerDatagrams(_) | LoseDatagrams = behaviour {
-            let socket = UdpSocket::bind(listener.local_addr().unwrap()).await.unwrap();
+            let socket = datagram_socket.clone();
+            datagram_tasks.abort_all();
             let secret = SessionSecret::export_secret(stream.get_ref().1).unwrap();
             let endpoint = ReplicaEndpoint::new(&secret);
-            tokio::spawn(serve_datagrams(keys.clone(), socket, endpoint, behaviour));
+            datagram_tasks.spawn(serve_datagrams(keys.clone(), socket, endpoint, behaviour));
         }
         while let Ok(length) = stream.read_u32_le().await {
             let mut frame = vec![0; length as usize];
@@ -133,25 +136,42 @@ fn start_servers(behaviours: [Behaviour; 4], options: ClientOptions) -> (Client,
     (Client::new(cluster, keys.create_signer("terminal", 0, 0), 0, options), closed_sockets)
 }
 
+/// Binds one port for both TCP and UDP. A free TCP port may be in use for UDP.
+fn bind_sockets() -> (TcpSocket, Arc<UdpSocket>) {
+    loop {
+        let socket = TcpSocket::new_v4().unwrap();
+        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        if let Ok(datagram_socket) = std::net::UdpSocket::bind(socket.local_addr().unwrap()) {
+            datagram_socket.set_nonblocking(true).unwrap();
+            return (socket, UdpSocket::from_std(datagram_socket).unwrap().into());
+        }
+    }
+}
+
 /// Each server accepts one connection at a time.
 fn start_cluster(behaviours: [Behaviour; 4]) -> (TestCluster, Vec<TcpSocket>) {
     let mut members = Vec::new();
     let mut sockets = Vec::new();
     for id in 0..4 {
-        let socket = TcpSocket::new_v4().unwrap();
-        socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
+        let (socket, datagram_socket) = bind_sockets();
         let client_address = socket.local_addr().unwrap().to_string();
         members.push(Member { client_address, ..create_member(&Ed25519, id, 1, 1, 1) });
-        sockets.push(socket);
+        sockets.push((socket, datagram_socket));
     }
     let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
     let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
     let mut closed_sockets = Vec::new();
-    for ((id, socket), behaviour) in (0..).zip(sockets).zip(behaviours) {
+    for ((id, (socket, datagram_socket)), behaviour) in (0..).zip(sockets).zip(behaviours) {
         if behaviour == RefuseConnections {
             closed_sockets.push(socket);
         } else {
-            tokio::spawn(serve_terminals(keys.clone(), socket.listen(16).unwrap(), id, behaviour));
+            tokio::spawn(serve_terminals(
+                keys.clone(),
+                socket.listen(16).unwrap(),
+                datagram_socket,
+                id,
+                behaviour,
+            ));
         }
     }
     (keys, closed_sockets)
