@@ -62,8 +62,11 @@ impl BlockCertificate {
     /// Returns whether f + 1 signers still have the keys that signed. It verifies no signature.
     pub fn has_current_signers(&self, committee: &Committee) -> bool {
         committee.find_signers(&self.header).is_some_and(|signers| {
-            let indexes = self.signatures.iter().map(|&(signer, _)| usize::from(signer));
-            indexes.filter(|&index| signers.keys.get(index) == committee.keys.get(index)).count()
+            let keys = self
+                .signatures
+                .iter()
+                .filter_map(|&(signer, _)| signers.keys.get(usize::from(signer)));
+            keys.filter(|key| committee.keys.contains(key)).count()
                 >= signers.get_threshold(Threshold::ExecutionResult)
         })
     }
