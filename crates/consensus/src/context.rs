@@ -1,19 +1,18 @@
 //! The state that every protocol needs: membership, signatures, the checkpoint and peer limits.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use borsh::BorshSerialize;
 use wulan_types::{
-    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Generations, Keyring,
-    Leadership, MILLISECOND, Micros, NO_LEADER, Observation, Recipients, ReplicaId, ReplicaSet,
-    SECOND, Signable, Signature, SignatureCheck, Signed, Slot, Tally, Threshold, View, Vote,
-    VoteKind, encode,
+    BlockCertificate, Committee, Cut, Digest, EpochConfiguration, Evidence, Generations,
+    IntervalLimit, Keyring, Leadership, MILLISECOND, Micros, NO_LEADER, Observation, Recipients,
+    ReplicaId, ReplicaSet, SECOND, Signable, Signature, SignatureCheck, Signed, Slot, Tally,
+    Threshold, View, Vote, VoteKind, encode,
 };
 
 use crate::timeouts::Timeouts;
-use crate::vote_conflicts::VoteConflicts;
 use crate::{
     Ballot, Certificate, Host, MAX_TIMESTAMP_LEAD, Message, Output, Setup, TipRequirement,
 };
@@ -426,4 +425,10 @@ pub fn send_after_sync(host: &mut dyn Host, to: Recipients, message: Message) {
 
 pub fn send_at_once(host: &mut dyn Host, to: Recipients, message: Message) {
     host.emit(Output::SendAtOnce { to, message });
+}
+
+#[derive(Default)]
+pub struct VoteConflicts {
+    pub(crate) reported_voters: ReplicaSet,
+    pub(crate) relay_limits: BTreeMap<ReplicaId, IntervalLimit>,
 }

@@ -1,10 +1,7 @@
 //! Turns two prepare or commit votes of one member, for one view and slot, into evidence.
 
-use std::collections::BTreeMap;
-
 use wulan_types::{
-    Evidence, IntervalLimit, MILLISECOND, Micros, NO_LEADER, Recipients, ReplicaId, ReplicaSet,
-    Signed, Vote, VoteKind,
+    Evidence, MILLISECOND, Micros, NO_LEADER, Recipients, ReplicaId, Signed, Vote, VoteKind,
 };
 
 use crate::context::{Context, send_at_once};
@@ -13,12 +10,6 @@ use crate::{Ballot, Host, Message, Output};
 
 /// The least time between two relayed votes of one member.
 const RELAY_INTERVAL: Micros = 100 * MILLISECOND;
-
-#[derive(Default)]
-pub struct VoteConflicts {
-    reported_voters: ReplicaSet,
-    relay_limits: BTreeMap<ReplicaId, IntervalLimit>,
-}
 
 /// Each verified conflict ends in evidence or a ban, so this bounds the verifications.
 fn needs_check(context: &Context, voter: ReplicaId) -> bool {

@@ -19,9 +19,6 @@ pub mod simulation;
 pub mod statistics;
 pub mod summary;
 pub mod workload;
-mod workload_acceptance;
-mod workload_encryption;
-mod workload_references;
 
 pub use command::{LabCommand, run_lab_command};
 pub use demo::{DemoArguments, run_demo};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_types::{AgentDirectory, AgentUpdate, MAX_AGENT_UPDATES, MAX_AGENTS, Rejection};
 
 use crate::CommittedView;
-use crate::operations::require_condition;
+use crate::limits::require_condition;
 use crate::state::State;
 
 impl State {

@@ -11,7 +11,7 @@ use wulan_types::{Chunk, DecodeError, append_varint, parse_varint};
 
 use crate::accounts::Accounts;
 use crate::paged_array::PagedArray;
-use crate::snapshot::MAX_ENCODED_CHUNK_BYTES;
+use crate::snapshot_chunk::MAX_ENCODED_CHUNK_BYTES;
 
 /// The first byte of a layer's chunk. No item of a snapshot starts with it.
 pub(crate) const BALANCE_PAGE_TAG: u8 = u8::MAX - 2;

@@ -1,9 +1,8 @@
 //! The balances at the end of a business day, as one sparse array: the banks' sums in the first
 //! page, and then each account's balance minus its genesis balance.
 
-use wulan_types::{CheckpointPage, Height, MAX_BANK_COUNT, PageScope};
+use wulan_types::{CheckpointPage, Height, MAX_BANK_COUNT};
 
-use crate::Ledger;
 use crate::paged_array::{PAGE_LENGTH, PagedArray};
 use crate::state::State;
 
@@ -42,20 +41,5 @@ impl BalanceCheckpoint {
             self.balance_offsets.iterate_pages().map(|(index, page)| (PAGE_LENGTH + index, page)),
         );
         pages.into_iter().map(|(first_index, page)| (first_index as u64, *page))
-    }
-}
-
-impl Ledger {
-    /// Returns where every checkpoint holds the balance of `scope`.
-    pub fn find_checkpoint_key(&self, scope: PageScope) -> Option<CheckpointKey> {
-        match scope {
-            PageScope::Bank(bank) => Some(CheckpointKey { index: bank.0.into(), base: 0 }),
-            PageScope::Account(account) => {
-                self.state.accounts.find_account(account).map(|account| CheckpointKey {
-                    index: (PAGE_LENGTH + account.index) as u64,
-                    base: account.genesis_balance,
-                })
-            }
-        }
     }
 }

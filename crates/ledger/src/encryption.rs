@@ -8,7 +8,7 @@ use wulan_types::{
     PublishedKeys, ReadingKey, Refusal, Rejection, Request, TAG_GENERATION_COUNT,
 };
 
-use crate::operations::require_condition;
+use crate::limits::require_condition;
 use crate::state::State;
 use crate::{CommittedView, Ledger};
 

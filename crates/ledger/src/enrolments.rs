@@ -2,7 +2,8 @@
 
 use wulan_types::{ApprovedEnrolment, BankId, Enrolment, Permissions, PublicKey, Rejection};
 
-use crate::operations::{MAX_ENROLLED_KEYS, increment_count, require_condition};
+use crate::limits::{increment_count, require_condition};
+use crate::operations::MAX_ENROLLED_KEYS;
 use crate::state::{Authority, Role, State, Undo};
 
 impl State {

@@ -11,7 +11,7 @@ use borsh::BorshDeserialize;
 use wulan_types::{Chunk, DecodeError, Digest, Height, Micros, append_varint, parse_varint};
 
 use crate::duplicates::{DuplicateTable, Execution, ExecutionLog, Fingerprint};
-use crate::snapshot::{MAX_ENCODED_CHUNK_BYTES, SnapshotChunk};
+use crate::snapshot_chunk::{MAX_ENCODED_CHUNK_BYTES, SnapshotChunk};
 
 /// The first byte of a page. No item of a snapshot starts with it.
 pub(crate) const EXECUTION_PAGE_TAG: u8 = u8::MAX - 1;

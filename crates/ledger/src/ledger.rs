@@ -7,15 +7,17 @@ use std::sync::Arc;
 use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Lifetime, Micros, Operation, Outcome, Parameters, Participants, ProtocolRules, PublicKey,
-    Refusal, Rejection, RequestId, RulesVersion,
+    Lifetime, Micros, Operation, Outcome, PageScope, Parameters, Participants, ProtocolRules,
+    PublicKey, Refusal, Rejection, RequestId, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
+use crate::checkpoint::CheckpointKey;
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
+use crate::paged_array::PAGE_LENGTH;
 use crate::references::{
-    ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferenceReads, TableId,
-    prefetch_operation,
+    ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferencePrefetch,
+    ReferenceReads, TableId, prefetch_operation,
 };
 use crate::state::{Authority, Role, State, Totals, Undo};
 use crate::{BalanceCheckpoint, CommittedView};
@@ -469,5 +471,31 @@ impl Ledger {
     /// Returns the bank of a key, also after its revocation.
     pub fn get_owner(&self, key: &PublicKey) -> Option<BankId> {
         self.state.find_authority(key).map(|authority| authority.bank)
+    }
+
+    /// Returns where every checkpoint holds the balance of `scope`.
+    pub fn find_checkpoint_key(&self, scope: PageScope) -> Option<CheckpointKey> {
+        match scope {
+            PageScope::Bank(bank) => Some(CheckpointKey { index: bank.0.into(), base: 0 }),
+            PageScope::Account(account) => {
+                self.state.accounts.find_account(account).map(|account| CheckpointKey {
+                    index: (PAGE_LENGTH + account.index) as u64,
+                    base: account.genesis_balance,
+                })
+            }
+        }
+    }
+
+    /// Returns `None` while all records are in memory.
+    pub fn create_prefetch(&self) -> Option<ReferencePrefetch> {
+        let mut tables = self.state.references.iterate_tables();
+        tables.any(|table| table.stored.count_extents() > 0).then(|| self.state.create_prefetch())
+    }
+
+    /// Like [`Self::add_extents`], but drops `extents` if the cache is full.
+    pub fn add_prefetched_extents(&mut self, extents: ReferenceExtents) {
+        if !self.state.loaded_extents.is_full() {
+            self.add_extents(extents);
+        }
     }
 }

@@ -16,6 +16,7 @@ mod enrolments;
 mod execution_pages;
 mod hash_index;
 mod ledger;
+mod limits;
 mod liquidity;
 mod members;
 mod operations;
@@ -27,6 +28,7 @@ mod repeats;
 mod reservations;
 mod returns;
 mod snapshot;
+mod snapshot_chunk;
 mod state;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
@@ -44,6 +46,5 @@ pub use references::{
 };
 pub use reservations::{MAX_OPEN_RESERVATIONS, MAX_TIMEOUTS_PER_BLOCK, Reservation};
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
-pub use snapshot::{
-    Item as SnapshotItem, LedgerPages, LedgerSnapshot, SnapshotChunk, encode_snapshot_items,
-};
+pub use snapshot::{Item as SnapshotItem, LedgerPages, LedgerSnapshot, encode_snapshot_items};
+pub use snapshot_chunk::SnapshotChunk;

@@ -7,7 +7,7 @@ use wulan_types::{
     PublicKey, Rejection, parse_address,
 };
 
-use crate::operations::{increment_count, require_condition};
+use crate::limits::{increment_count, require_condition};
 use crate::state::{Authority, Role, State, Undo};
 
 /// The most address changes of one admin key. Every client keeps all of them.

@@ -7,7 +7,7 @@ use wulan_types::{
     Participants, ReferenceLimits, Rejection,
 };
 
-use crate::operations::require_condition;
+use crate::limits::require_condition;
 use crate::references::BankPolicy;
 use crate::state::{Authority, Role, State};
 

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::Bytes;
 use itertools::Itertools;
 use wulan_types::{
     AcceptanceRule, AccountId, AgentId, BankId, BankRecord, Chunk, Day, DecodeError, Digest,
@@ -28,10 +27,9 @@ use crate::references::{
 use crate::registry::Rows;
 use crate::reservations::Reservation;
 use crate::returns::{ReturnItem, iterate_return_items};
+use crate::snapshot_chunk::{MAX_ENCODED_CHUNK_BYTES, SnapshotChunk};
 use crate::state::{Authority, Totals};
 
-/// One peer supplies a whole chunk, so the longest one decides when a transfer ends.
-pub(crate) const MAX_ENCODED_CHUNK_BYTES: usize = 1024 * 1024;
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
 
@@ -83,29 +81,6 @@ pub fn encode_snapshot_items(mut items: impl Iterator<Item = Item>) -> impl Iter
         }
         (!chunk.is_empty()).then(|| Chunk::new(chunk))
     })
-}
-
-/// One chunk of a snapshot that is being written.
-pub struct SnapshotChunk<'a> {
-    pub digest: Digest,
-    encode: Box<dyn FnOnce() -> Option<Bytes> + 'a>,
-}
-
-impl<'a> SnapshotChunk<'a> {
-    pub(crate) fn new(digest: Digest, encode: impl FnOnce() -> Option<Bytes> + 'a) -> Self {
-        Self { digest, encode: Box::new(encode) }
-    }
-
-    /// Returns `None` for a full reference page that only an earlier snapshot holds.
-    pub fn encode_bytes(self) -> Option<Bytes> {
-        (self.encode)()
-    }
-}
-
-impl From<Chunk> for SnapshotChunk<'_> {
-    fn from(Chunk { bytes, digest }: Chunk) -> Self {
-        Self::new(digest, || Some(bytes))
-    }
 }
 
 /// The parts of a ledger whose chunks later snapshots share.

@@ -3,6 +3,7 @@
 //! Call [`Recovery::open_directory`], [`Recovery::replay_records`] and [`Recovery::start_log`], in this order.
 //! `docs/storage.md` describes the files and what happens when they are damaged.
 
+mod background;
 mod config;
 mod directory;
 mod error;

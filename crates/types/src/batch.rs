@@ -11,19 +11,19 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use self::layout::KeyTable;
 use self::layout::{Sections, SignatureColumn};
 use self::signatures::SignatureTree;
 use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
-use crate::request::SIGNATURE_BYTES;
-
 use crate::request_record::RequestRecord;
+use crate::request_size::SIGNATURE_BYTES;
 use crate::{
     BatchHeader, Committee, CompactRequest, Control, Digest, Keyring, Micros, PartialReplication,
     ReplicaId, ReplicaSet, Request, ShardCode, SignatureCheck, Signed, Tip, encode, encode_into,
     hash_bytes, hash_value,
 };
+
+pub use self::layout::KeyTable;
 
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;

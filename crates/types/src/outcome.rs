@@ -3,7 +3,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BankId, CompactRequest, Digest, Height, Micros, Operation, Reference, RequestId};
+use crate::event::LedgerEvent;
+use crate::{
+    Alert, BankId, CompactRequest, Digest, Height, LiquidityReport, Micros, Operation, PublicKey,
+    Reference, RequestId,
+};
 
 /// What every interface says of an [inconclusive rejection](Entry::get_inconclusive_rejection).
 pub const INCONCLUSIVE_MESSAGE: &str = "this request will never execute, but another request for the same operation may have; sign the operation again to get its result";
@@ -338,5 +342,29 @@ impl Entry {
         self.outcome == Outcome::Settled
             && matches!(self.operation.get_referenced_transfer(), Some(transfer)
                 if transfer.from.bank == bank && transfer.reference == *reference)
+    }
+
+    /// Creates the entry of an event that no request has caused. Its key and its digest are zero.
+    pub fn from_event(ledger_time: Micros, event: LedgerEvent) -> Self {
+        Self {
+            id: RequestId::new(PublicKey::default(), ledger_time),
+            request_digest: Digest::default(),
+            operation: Operation::Event(event.into()),
+            outcome: Outcome::Applied,
+        }
+    }
+
+    pub fn is_generated(&self) -> bool {
+        self.operation.is_generated()
+    }
+
+    pub fn get_alert(&self) -> Option<&Alert> {
+        let LedgerEvent::Alert(alert) = self.operation.get_event()? else { return None };
+        Some(alert)
+    }
+
+    pub fn get_liquidity_report(&self) -> Option<&LiquidityReport> {
+        let LedgerEvent::Liquidity(report) = self.operation.get_event()? else { return None };
+        Some(report)
     }
 }

@@ -10,14 +10,13 @@ use bytes::Bytes;
 use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
 use crate::request_record::{Content, RequestRecord};
+use crate::request_size::{MAX_REQUEST_BYTES, check_size};
 use crate::{
     BankAction, Committee, DecodeError, Digest, MAX_REFERENCE_BYTES, MAX_TERMS_BYTES, Micros,
     NONCE_BYTES, Operation, RequestId, SHARD_ROOT_BYTES, ShardCode, Signable, Signature,
     SignatureCheck, Signer,
 };
 
-/// The largest encoded request.
-pub const MAX_REQUEST_BYTES: usize = 128 * 1024;
 /// The encoded size of a transfer without a nonce, a reference and remittance bytes.
 pub const TRANSFER_OVERHEAD_BYTES: usize = 162;
 /// The text that fits any transfer. A reference adds a length, its text, a digest and terms.
@@ -27,7 +26,6 @@ pub const MAX_REMITTANCE_BYTES: usize = MAX_REQUEST_BYTES
     - NONCE_BYTES
     - (4 + MAX_REFERENCE_BYTES + 32 + MAX_TERMS_BYTES);
 
-pub(crate) const SIGNATURE_BYTES: usize = 64;
 const CLUSTER_ID_RANGE: std::ops::Range<usize> = 1..33;
 
 /// All that execution reads of a request. It cannot be verified without the request's bytes.
@@ -258,13 +256,4 @@ impl Request {
         }
         names_cluster
     }
-}
-
-pub(crate) fn check_size(byte_count: usize) -> Result<(), DecodeError> {
-    if byte_count > MAX_REQUEST_BYTES {
-        return Err(DecodeError(format!(
-            "request has {byte_count} bytes, the limit is {MAX_REQUEST_BYTES}"
-        )));
-    }
-    Ok(())
 }

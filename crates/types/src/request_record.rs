@@ -7,7 +7,7 @@ use crate::coding::{
 };
 use crate::hash::HashQueue;
 use crate::reference::REMITTANCE_DOMAIN;
-use crate::request::{SIGNATURE_BYTES, check_size};
+use crate::request_size::{SIGNATURE_BYTES, check_size};
 use crate::{
     CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey, Request, RequestId,
     SHARD_ROOT_BYTES, ShardCode, Signature, encode_into, hash_each, hash_remittance,

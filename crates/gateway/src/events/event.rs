@@ -2,25 +2,21 @@
 
 use std::fmt::{Display, Write};
 
-use jiff::Timestamp;
 use wulan_payment_file::iso20022::{Document, TransactionStatus, append_escaped};
 use wulan_types::{
-    AccountId, Alert, AlertRule, BankId, Entry, Micros, Movement, Outcome, RecallKind, Remittance,
-    RowKind, StatementRow,
+    AccountId, Alert, AlertRule, BankId, Entry, Movement, Outcome, RecallKind, Remittance, RowKind,
+    StatementRow,
 };
 
 use super::Cursor;
 use super::substitute::append_substitute;
+use super::time::convert_time;
 use crate::terminal::Settings;
 
 const START: &str = "<Event xmlns=\"urn:wulan:event:1\"";
 
 pub(super) fn format_checkpoint(cursor: Cursor) -> String {
     format!("id: {cursor}\nevent: checkpoint\ndata: {START} type=\"checkpoint\"/>\n\n")
-}
-
-pub(super) fn convert_time(time: Micros) -> Timestamp {
-    Timestamp::from_microsecond(time.try_into().unwrap_or(i64::MAX)).unwrap_or(Timestamp::MAX)
 }
 
 /// Returns `None` for a row that the hub of `bank` has caused itself.

@@ -3,6 +3,7 @@
 mod cursor;
 mod event;
 mod substitute;
+mod time;
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};

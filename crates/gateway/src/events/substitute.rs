@@ -6,7 +6,7 @@ use std::fmt::Write;
 use wulan_payment_file::iso20022::{NAMESPACE_PREFIX, append_escaped, is_uetr};
 use wulan_types::{AccountId, AgentId, Reference, Remittance, StatementRow};
 
-use super::event::convert_time;
+use super::time::convert_time;
 use crate::terminal::Settings;
 
 const MAX_ID_CHARACTERS: usize = 35;

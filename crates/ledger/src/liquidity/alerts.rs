@@ -2,17 +2,11 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Alert, AlertRule, BankId, Entry, LedgerEvent, MAX_ALERT_RULES, Rejection};
 
-use crate::operations::require_condition;
+use super::records::WatchedRule;
+use crate::limits::require_condition;
 use crate::state::State;
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct WatchedRule {
-    pub(crate) rule: AlertRule,
-    pub(crate) is_raised: bool,
-}
 
 impl State {
     pub fn get_watched_rules(&self, bank: BankId) -> &[WatchedRule] {

@@ -2,22 +2,13 @@
 
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     BusinessCalendar, Date, Entry, Height, LedgerEvent, Micros, Rejection, TimeZone,
 };
 
-use crate::operations::require_condition;
+use super::records::CalendarState;
+use crate::limits::require_condition;
 use crate::state::{State, Undo};
-
-#[derive(Clone, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct CalendarState {
-    calendar: Option<Arc<BusinessCalendar>>,
-    /// The date of the open day and the time of its close.
-    pub(crate) open_day: Option<(Date, Micros)>,
-    /// No two days get one date, whatever calendars follow each other.
-    last_closed_date: Option<Date>,
-}
 
 impl State {
     /// Returns the first business day from `start` on that follows the last closed one, and that

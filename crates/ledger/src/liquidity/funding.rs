@@ -1,32 +1,15 @@
 //! The orders of the settlement agent.
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     FundingDirection, FundingOrder, Outcome, PublicKey, Rejection, SettlementAgent, hash_value,
 };
 
 use crate::duplicates::{Fingerprint, get_fingerprint};
-use crate::operations::{increment_count, require_condition};
+use crate::limits::{increment_count, require_condition};
 use crate::state::{Authority, Role, State, Undo};
 
 /// References of orders never expire, so this bounds the growth of every member's memory.
 pub const MAX_DAILY_FUNDINGS: u32 = 10_000;
-
-pub(crate) type FundingFingerprint = Fingerprint;
-
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct AgentState {
-    pub(crate) agent: Option<SettlementAgent>,
-    /// In the open business day, by [`FundingDirection`].
-    daily_amounts: [u64; 2],
-    daily_count: u32,
-}
-
-impl AgentState {
-    pub(crate) fn start_day(&mut self) {
-        *self = Self { agent: self.agent, ..Self::default() };
-    }
-}
 
 /// The table of orders also has a row for each key that has ever been the agent.
 fn hash_appointment(key: PublicKey) -> Fingerprint {

@@ -3,9 +3,11 @@
 mod alerts;
 mod calendar;
 mod funding;
+mod records;
 mod report;
 
-pub use self::alerts::WatchedRule;
-pub use self::calendar::CalendarState;
-pub(crate) use self::funding::FundingFingerprint;
-pub use self::funding::{AgentState, MAX_DAILY_FUNDINGS};
+pub use self::funding::MAX_DAILY_FUNDINGS;
+pub use records::AgentState;
+pub use records::CalendarState;
+pub(crate) use records::FundingFingerprint;
+pub use records::WatchedRule;

@@ -5,7 +5,7 @@ use wulan_types::{
     LiquidityReport, Operation, Outcome, PageScope, Rejection,
 };
 
-use crate::operations::require_condition;
+use crate::limits::require_condition;
 use crate::state::State;
 
 impl State {

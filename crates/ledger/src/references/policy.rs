@@ -1,7 +1,6 @@
 //! The agreed lifetimes, quotas and time zone, and the dates that they accept.
 
 use std::ops::RangeInclusive;
-use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
@@ -10,8 +9,7 @@ use wulan_types::{
 };
 
 use super::TableId;
-use crate::operations::require_condition;
-use crate::state::State;
+use crate::limits::require_condition;
 
 /// No time zone has begun a day that is this many days after the date in UTC.
 const MAX_ZONE_LEAD_DAYS: i16 = 3;
@@ -58,7 +56,12 @@ impl LifetimePolicy {
     }
 
     /// `last_time` is that of the table's latest record, or zero.
-    fn replace_limits(&mut self, limits: ReferenceLimits, last_time: Micros, ledger_time: Micros) {
+    pub(crate) fn replace_limits(
+        &mut self,
+        limits: ReferenceLimits,
+        last_time: Micros,
+        ledger_time: Micros,
+    ) {
         let held =
             self.earlier_records.filter(|earlier| earlier.get_horizon(ledger_time).is_some());
         let window_us = self.limits.window_us.max(held.map_or(0, |earlier| earlier.window_us));
@@ -134,7 +137,7 @@ impl ReferencePolicy {
         &self.get_bank(id.bank).lifetimes[id.lifetime as usize]
     }
 
-    fn find_bank_mut(&mut self, bank: BankId) -> Result<&mut BankPolicy, Rejection> {
+    pub(crate) fn find_bank_mut(&mut self, bank: BankId) -> Result<&mut BankPolicy, Rejection> {
         self.banks.get_mut(usize::from(bank)).ok_or(Rejection::InvalidArgument)
     }
 
@@ -196,24 +199,6 @@ impl ReferencePolicy {
     pub fn insert_time_zone(&mut self, start: Date, zone: TimeZone) {
         self.time_zones.retain(|&(other_start, _)| other_start < start);
         self.time_zones.push((start, zone));
-    }
-}
-
-impl State {
-    pub fn set_reference_limits(
-        &mut self,
-        id: TableId,
-        limits: ReferenceLimits,
-    ) -> Result<(), Rejection> {
-        require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;
-        let bank = Arc::make_mut(&mut self.totals.reference_policy).find_bank_mut(id.bank)?;
-        let last_time = self.references[id].get_last_time();
-        bank.lifetimes[id.lifetime as usize].replace_limits(
-            limits,
-            last_time,
-            self.totals.ledger_time,
-        );
-        Ok(())
     }
 }
 

@@ -14,7 +14,6 @@ use super::table::StoredPages;
 use super::{
     ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, StoredReferences, TableId,
 };
-use crate::Ledger;
 use crate::state::State;
 
 /// What a job needs of the ledger.
@@ -144,21 +143,6 @@ impl State {
             stored: self.references.share_stored_pages(),
             policy: self.totals.reference_policy.clone(),
             ledger_time: self.totals.ledger_time,
-        }
-    }
-}
-
-impl Ledger {
-    /// Returns `None` while all records are in memory.
-    pub fn create_prefetch(&self) -> Option<ReferencePrefetch> {
-        let mut tables = self.state.references.iterate_tables();
-        tables.any(|table| table.stored.count_extents() > 0).then(|| self.state.create_prefetch())
-    }
-
-    /// Like [`Self::add_extents`], but drops `extents` if the cache is full.
-    pub fn add_prefetched_extents(&mut self, extents: ReferenceExtents) {
-        if !self.state.loaded_extents.is_full() {
-            self.add_extents(extents);
         }
     }
 }

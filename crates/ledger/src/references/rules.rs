@@ -4,16 +4,18 @@
 //! gets a provisional rejection, and `Ledger::execute_block` undoes the whole block. So one attempt
 //! finds the reads of all requests, and no outcome depends on what is loaded.
 
+use std::sync::Arc;
+
 use wulan_types::{
     Access, CompactRequest, EntryPosition, Micros, Operation, Outcome, PaymentDate, PaymentStatus,
-    RENEWALS_PER_LIFETIME, ReferencedTransfer, Rejection,
+    RENEWALS_PER_LIFETIME, ReferenceLimits, ReferencedTransfer, Rejection,
 };
 
 use super::claim::{Claim, ClaimDigests};
 use super::record::{ReferenceRecord, Verdict};
 use super::table::{ReferenceReads, TableId};
 use crate::append::push_with_prefetch;
-use crate::operations::{compute_share, require_condition};
+use crate::limits::{compute_share, require_condition};
 use crate::state::{State, Undo};
 
 /// Returns the outcome of a request whose key has a record with `status`.
@@ -229,5 +231,21 @@ impl State {
         table.record_key_usage(usage, horizon);
         usages.set_element(key_row as usize, usage);
         record
+    }
+
+    pub fn set_reference_limits(
+        &mut self,
+        id: TableId,
+        limits: ReferenceLimits,
+    ) -> Result<(), Rejection> {
+        require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;
+        let bank = Arc::make_mut(&mut self.totals.reference_policy).find_bank_mut(id.bank)?;
+        let last_time = self.references[id].get_last_time();
+        bank.lifetimes[id.lifetime as usize].replace_limits(
+            limits,
+            last_time,
+            self.totals.ledger_time,
+        );
+        Ok(())
     }
 }

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use super::Reservation;
 use crate::Ledger;
-use crate::operations::require_condition;
+use crate::limits::require_condition;
 use crate::references::{ReferenceRecord, TableId, Verdict};
 use crate::state::{State, Undo};
 

@@ -105,7 +105,13 @@ impl DeliveryReader<'_> {
     }
 
     fn read_followups(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
-        let mut followups = FollowupReader::new(self, reader.get_kind()?, &reader.definition);
+        let mut followups = FollowupReader::new(
+            self.rules,
+            self.account_map,
+            self.bank,
+            reader.get_kind()?,
+            &reader.definition,
+        );
         let mut delivery = read_each_record(reader, |preamble, record| {
             Ok(Instruction::Followup(followups.parse_transaction(preamble, record)?.into()))
         })?;

@@ -7,16 +7,15 @@ use wulan_types::{
     Reference, ReturnReason,
 };
 
-use super::MessageRules;
 use super::agents::{Agent, find_agent, find_agent_account};
 use super::content::compute_content_tag;
-use super::delivery::DeliveryReader;
 use super::document::DocumentBuilder;
 use super::fault::{FORBIDDEN_ELEMENT, Fault, MISSING_ELEMENT, UNKNOWN_AGENT, WithCode};
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{find_id, find_original_reference, parse_reference};
+use super::references::{CreditName, find_id, find_original_reference, parse_reference};
 use super::terms::parse_date;
+use super::{AccountMap, MessageRules};
 
 const PAYER_PATH: &str = "OrgnlTxRef/DbtrAgt";
 const PAYEE_PATH: &str = "OrgnlTxRef/CdtrAgt";
@@ -24,13 +23,6 @@ const PAYEE_PATH: &str = "OrgnlTxRef/CdtrAgt";
 const MIN_RECALL_AGE: Micros = DAY;
 /// The statuses by which schemes let a payee accept.
 const ACCEPTANCE_CODES: [&str; 6] = ["ACCP", "ACTC", "ACWP", "ACSP", "ACSC", "ACCC"];
-
-/// Identifies a payment. A reference is unique only in the payer's bank.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct CreditName {
-    pub payer_bank: BankId,
-    pub reference: Reference,
-}
 
 /// How an answer names its credit.
 pub enum AnsweredCredit {
@@ -66,7 +58,9 @@ pub enum Followup {
 }
 
 pub(super) struct FollowupReader<'a> {
-    reader: DeliveryReader<'a>,
+    rules: &'a MessageRules,
+    account_map: &'a AccountMap,
+    bank: BankId,
     kind: MessageKind,
     documents: DocumentBuilder,
 }
@@ -85,8 +79,14 @@ fn has_expired_date(record: &Record, rules: &MessageRules) -> bool {
 }
 
 impl<'a> FollowupReader<'a> {
-    pub fn new(reader: DeliveryReader<'a>, kind: MessageKind, definition: &str) -> Self {
-        Self { reader, kind, documents: DocumentBuilder::new(kind, definition) }
+    pub fn new(
+        rules: &'a MessageRules,
+        account_map: &'a AccountMap,
+        bank: BankId,
+        kind: MessageKind,
+        definition: &str,
+    ) -> Self {
+        Self { rules, account_map, bank, kind, documents: DocumentBuilder::new(kind, definition) }
     }
 
     /// `preamble` starts with the header.
@@ -99,14 +99,14 @@ impl<'a> FollowupReader<'a> {
     }
 
     fn find_account(&self, candidates: &[(&Record, &str)]) -> Option<AccountId> {
-        candidates.iter().find_map(|&(record, path)| {
-            find_agent_account(record, &[path], self.reader.account_map)
-        })
+        candidates
+            .iter()
+            .find_map(|&(record, path)| find_agent_account(record, &[path], self.account_map))
     }
 
     /// Fails if the original's agent at `path` is unknown, since ignoring it could select another payment.
     fn find_original_bank(&self, record: &Record, path: &str) -> Result<Option<BankId>> {
-        let agent = find_agent(record, path, self.reader.account_map)?;
+        let agent = find_agent(record, path, self.account_map)?;
         let get_bank = |agent: Agent| {
             agent.get_bank().with_context(|| format!("{path} is not in the directory"))
         };
@@ -123,7 +123,7 @@ impl<'a> FollowupReader<'a> {
             return reference.with_code(MISSING_ELEMENT).map(Followup::DebitStatus);
         }
         let (reference, own_bank) =
-            (require_original(find_original_reference(record)?)?, self.reader.bank);
+            (require_original(find_original_reference(record)?)?, self.bank);
         let payer_bank = self.find_original_bank(record, PAYER_PATH)?;
         let is_payee =
             || self.find_account(&[(record, PAYEE_PATH)]).is_some_and(|own| own.bank == own_bank);
@@ -179,7 +179,7 @@ impl<'a> FollowupReader<'a> {
     }
 
     fn parse_recall(&mut self, preamble: &[Record], record: &Record) -> Result<RecallMessage> {
-        let (header, own_bank) = (&preamble[0], self.reader.bank);
+        let (header, own_bank) = (&preamble[0], self.bank);
         preamble.iter().for_each(|own| self.documents.add_record(own));
         let document = self.documents.create_document(record);
         ensure!(
@@ -210,7 +210,7 @@ impl<'a> FollowupReader<'a> {
                 reference: require_original(find_original_reference(record)?)?,
             },
             accounts: sender.filter(|own| own.bank == own_bank).zip(receiver),
-            is_original_expired: has_expired_date(record, self.reader.rules),
+            is_original_expired: has_expired_date(record, self.rules),
         })
     }
 }

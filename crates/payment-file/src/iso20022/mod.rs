@@ -29,14 +29,18 @@ use anyhow::{Context, Result, bail};
 use csv::StringRecord;
 use wulan_types::{Currency, MAX_BANK_COUNT, TimeZone};
 
+use self::references::TransactionIds;
+use self::xml_reader::MessageReader;
+use crate::list::ListBuilder;
+use crate::{ClusterLedger, ListOptions, Payment, PaymentList, RunError};
+
 pub use self::account_map::AccountMap;
 pub use self::delivery::{
     Delivery, DeliveryHeader, DeliveryReader, Instruction, MAX_DELIVERY_TRANSACTIONS,
 };
 pub use self::document::Document;
-pub use self::followups::{AnsweredCredit, CreditName, Followup, RecallMessage};
+pub use self::followups::{AnsweredCredit, Followup, RecallMessage};
 pub use self::kind::MessageKind;
-use self::references::TransactionIds;
 pub use self::references::is_uetr;
 pub use self::returns::{ReturnInstruction, ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
@@ -44,11 +48,9 @@ pub(crate) use self::status_report::is_report_on;
 pub use self::status_report::{
     StatusCode, TransactionStatus, format_message_reject, write_status_report,
 };
-use self::xml_reader::MessageReader;
 pub(crate) use self::xml_reader::hash_input;
 pub use self::xml_writer::append_escaped;
-use crate::list::ListBuilder;
-use crate::{ClusterLedger, ListOptions, Payment, PaymentList, RunError};
+pub use references::CreditName;
 
 pub const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The length of the schemas' `Max35Text`.

@@ -1,7 +1,7 @@
 //! The ids of a transaction: its reference in the ledger, and those that a status repeats.
 
 use anyhow::{Result, anyhow, ensure};
-use wulan_types::{Reference, hash_value};
+use wulan_types::{BankId, Reference, hash_value};
 
 use super::fault::{MISSING_ELEMENT, WithCode};
 use super::kind::MessageKind;
@@ -90,4 +90,11 @@ pub(super) fn read_ids(kind: MessageKind, record: &Record) -> TransactionIds {
         get_id(transaction),
         Some(uetr).filter(|own| is_uetr(own)).unwrap_or_default(),
     ]
+}
+
+/// Identifies a payment. A reference is unique only in the payer's bank.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct CreditName {
+    pub payer_bank: BankId,
+    pub reference: Reference,
 }

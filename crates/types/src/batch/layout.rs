@@ -20,8 +20,8 @@ use bytes::Bytes;
 
 use super::{Batch, BatchForm, MAX_BATCH_BYTES, MAX_BATCH_CONTROLS};
 use crate::packed_request::{append_terminals, parse_terminals};
-use crate::request::SIGNATURE_BYTES;
 use crate::request_record::split_field;
+use crate::request_size::SIGNATURE_BYTES;
 use crate::{
     BatchHeader, Control, DecodeError, PublicKey, Signed, append_varint, encode, parse_varint,
 };

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use super::{Batch, BatchForm, SignatureColumn};
 use crate::coding::{Shards, decode_shards};
 use crate::merkle::compute_root_from_leaf;
-use crate::request::SIGNATURE_BYTES;
+use crate::request_size::SIGNATURE_BYTES;
 use crate::{Digest, MerkleTree, ShardCode, Signature, hash_bytes, hash_each};
 
 const SHARD_DOMAIN: &str = "signature-shard";

@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-pub(crate) use self::encoding::RETURNABLE_OPERATION_TAGS;
 use crate::{
     AccountId, BankAction, ConsortiumRequest, CreditReturn, DecodeError, Digest, FundingOrder,
     LedgerEvent, ListDeclaration, MAX_REQUEST_BYTES, Micros, PageScope, PaymentTerms, PaymentView,
     Recall, Reference, ReferencedTransfer, ReservationAnswer, ResolvedReservation, VerdictImport,
 };
+
+pub(crate) use self::encoding::RETURNABLE_OPERATION_TAGS;
 
 /// Exceeds every operation that can take effect, without its approvals or a return's signatures.
 const MAX_UNSIGNED_OPERATION_BYTES: usize = 2_048;
@@ -265,5 +266,15 @@ impl Operation {
             return Err(DecodeError(format!("remittance_digest is {actual}, expected {expected}")));
         }
         Ok(())
+    }
+
+    /// Returns whether only execution may create it. The ledger refuses a request that has one.
+    pub fn is_generated(&self) -> bool {
+        matches!(self, Self::Resolution(_) | Self::Event(_))
+    }
+
+    pub fn get_event(&self) -> Option<&LedgerEvent> {
+        let Self::Event(event) = self else { return None };
+        Some(event)
     }
 }

@@ -9,8 +9,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::{RecordReader, RecordWriter, append_terminals, parse_terminals};
-use crate::request::SIGNATURE_BYTES;
 use crate::request_record::{compute_digests, split_field};
+use crate::request_size::SIGNATURE_BYTES;
 use crate::{DecodeError, Micros, Request, encode_into};
 
 /// Writes `requests` with compressed fields. It is for `#[borsh(serialize_with)]`.

@@ -17,14 +17,15 @@ use foldhash::{HashMap, HashSet, HashSetExt};
 use integer_encoding::VarInt;
 
 use self::details::{append_details, parse_details};
-pub use self::list::{deserialize_requests, serialize_requests};
 use crate::coding::{Branch, Salt, ShardRoot, compute_salt};
-use crate::request::check_size;
 use crate::request_record::{Content, RequestFields, RequestRecord, split_field};
+use crate::request_size::check_size;
 use crate::{
     AccountId, BankId, CompactRequest, DecodeError, Digest, Micros, Operation, PaymentTerms,
     PublicKey, ReferencedTransfer, RequestId, ShardCode, Signature, encode_into,
 };
+
+pub use self::list::{deserialize_requests, serialize_requests};
 
 const CONTENT_MASK: u8 = 3;
 const UNCODED_CONTENT: u8 = 0;

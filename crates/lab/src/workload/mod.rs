@@ -1,5 +1,9 @@
 //! The seeded workload: banks, terminals, the genesis, and open-loop Poisson arrivals.
 
+pub(crate) mod acceptance;
+pub(crate) mod encryption;
+mod references;
+
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -7,15 +11,16 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::{Exp1, Zipf};
 use rayon::prelude::*;
+use wulan_client::{RemittanceKeys, Secret};
 use wulan_types::testing::{create_member, derive_seed};
 use wulan_types::{
     AccountId, BankId, Genesis, Micros, Operation, Parameters, Policy, ReferenceLimits, ReplicaId,
-    SECOND, SignatureScheme, Signer, TRANSFER_OVERHEAD_BYTES, hash_value,
+    SECOND, SignatureScheme, Signer, TRANSFER_OVERHEAD_BYTES, get_envelope_length, hash_value,
 };
 
+use self::encryption::compute_text_length;
+use self::references::{KEYED_REFERENCE_OVERHEAD_BYTES, ReferenceSource};
 use crate::scenario::Scenario;
-use crate::workload_encryption::compute_text_length;
-use crate::workload_references::{KEYED_REFERENCE_OVERHEAD_BYTES, ReferenceSource};
 
 /// Index of a terminal among those of all banks, in the order of the genesis.
 pub type TerminalIndex = u32;
@@ -296,5 +301,28 @@ impl Iterator for Arrivals {
             self.references.sample_replacement(due, &operation, needs_reference).unzip();
         let operation = replacement.unwrap_or(operation);
         Some(Arrival { due, terminal, operation, remittance, retry })
+    }
+}
+
+impl Workload {
+    /// Derives the reading key and the tag key of `bank`.
+    pub fn create_remittance_keys(&self, bank: ReplicaId) -> Arc<RemittanceKeys> {
+        let [reading_key, tag_key] =
+            ["reading", "tag"].map(|role| Secret(derive_seed(role, bank, 0)));
+        RemittanceKeys::from_secrets(&[reading_key], &[tag_key]).into()
+    }
+
+    /// Returns whether `request_bytes` has room for an encrypted remittance in every transfer.
+    pub fn can_encrypt(&self) -> bool {
+        let has_references = self.get_scenario().workload.reference_fraction > 0.0;
+        let reference_bytes = if has_references { KEYED_REFERENCE_OVERHEAD_BYTES } else { 0 };
+        self.get_remittance_length() >= reference_bytes + get_envelope_length(2, 1)
+    }
+
+    /// Makes the cluster of `genesis` encrypt, if it [can](Self::can_encrypt).
+    pub fn add_encryption_keys(&self, genesis: &mut Genesis) {
+        for (bank, member) in (0..).zip(&mut genesis.members).filter(|_| self.can_encrypt()) {
+            member.encryption_keys = self.create_remittance_keys(bank).get_public_keys();
+        }
     }
 }

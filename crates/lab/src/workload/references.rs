@@ -9,8 +9,8 @@ use wulan_types::{
     Reference, ReplicaId, SECOND, TimeZone,
 };
 
+use super::encryption::remove_envelope_marker;
 use crate::scenario::WorkloadMix;
-use crate::workload_encryption::remove_envelope_marker;
 
 /// Few enough that a reuse often races the first request.
 const RECENT_PAYMENT_COUNT: usize = 16;
