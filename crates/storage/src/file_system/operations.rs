@@ -144,7 +144,8 @@ impl dyn File + '_ {
                 sector.fill(0);
                 unreadable_bytes += sector.len();
                 unreadable_end = Some(index * SECTOR_BYTES + sector.len());
-                if unreadable_bytes >= MAX_UNREADABLE_BYTES.min(length) {
+                // One sector is no evidence of an outage, even if it is the whole file.
+                if unreadable_bytes >= length.clamp(SECTOR_BYTES + 1, MAX_UNREADABLE_BYTES) {
                     return Err(error);
                 }
             }

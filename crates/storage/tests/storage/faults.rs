@@ -105,6 +105,17 @@ fn an_unreadable_sector_costs_one_manifest_copy_or_counts_as_log_damage() {
 }
 
 #[test]
+fn an_unreadable_log_file_of_one_sector_is_damage() {
+    if !preload_fault_library() {
+        return;
+    }
+    let log = UnsyncedLog::new(2500);
+    fs::write(&log.file_path, &log.bytes[..100]).unwrap();
+    set_unreadable_sector(&log.file_path, Some(0));
+    assert!(recover_directory(log.directory.path()).is_damaged);
+}
+
+#[test]
 fn a_sealed_block_is_stored_again_once_its_read_error_ends() {
     if !preload_fault_library() {
         return;
