@@ -36,4 +36,18 @@ A block proof from a current header looked like a complete fix. It is not: its p
 has. What survives a gap is the peaks in the block above it. The last block under a peak yields that peak from its own peaks and header, so it is proven without any message,
 and proves all blocks below it. With blocks 20 to 24 lost, block 25 proves 1 to 15, but not 16 to 19. No skip passes such a height, so a faulty member cannot divert the search from it.
 
-The blocks between that peak and the gap, and those of earlier releases, still need f + 1 valid signers or f + 1 equal answers. Counting the union of both would be sound, and is not built.
+The blocks between that peak and the gap, and those of earlier releases, need f + 1 members that vouch for them.
+
+## Signers and answers together
+
+A member vouches for a header by a signature with a key that it still has, or by sending it. The fill first counted each kind alone, and now counts their union.
+`blocks_below_a_gap_are_fetched_if_a_signer_and_another_source_vouch_for_them` failed before that.
+
+What remains is a block that no later block proves, and for which at most f members vouch. Those f may all be faulty, and hold the retired keys, so they can
+present a forged block with exactly the same evidence. No rule can accept the one and refuse the other.
+
+
+## Every height is tried
+
+Claims no longer steer the skips, which vary with the pass alone. But in a model of them, no pass ever tried 57 of a gap's 1,000 heights, so a short provable run of an earlier release could stay uncopied.
+Each pass now also stops at one height, in rotation. `passes_without_a_source_try_every_height_with_few_stalls_each` checks that.

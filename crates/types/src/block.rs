@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BatchId, BlockCommitments, BlockDecision, Committee, Cut, Digest, Entry, Epoch, Height,
-    MerkleTree, Micros, NO_LEADER, ProtocolKind, Remittance, Signable, SignatureSet, Slot,
-    Threshold, compute_merkle_root, compute_summary_digest,
+    MerkleTree, Micros, NO_LEADER, ProtocolKind, Remittance, ReplicaId, ReplicaSet, Signable,
+    SignatureSet, Slot, Threshold, compute_merkle_root, compute_summary_digest,
 };
 
 /// What every replica signs after it has executed and synced a block. It holds nothing that may
@@ -59,11 +59,20 @@ impl BlockCertificate {
         })
     }
 
+    /// Lists the members of `committee` that still have the keys that signed. It verifies no signature.
+    pub fn list_current_signers(&self, committee: &Committee) -> ReplicaSet {
+        let Some(signers) = committee.find_signers(&self.header) else {
+            return ReplicaSet::default();
+        };
+        let keys = self.signatures.iter().filter_map(|&(id, _)| signers.keys.get(usize::from(id)));
+        let indexes = keys.filter_map(|key| committee.keys.iter().position(|own| own == key));
+        indexes.map(|index| index as ReplicaId).collect()
+    }
+
     /// Returns whether f + 1 signers still have the keys that signed. It verifies no signature.
     pub fn has_current_signers(&self, committee: &Committee) -> bool {
         committee.find_signers(&self.header).is_some_and(|signers| {
-            let indexes = self.signatures.iter().map(|&(signer, _)| usize::from(signer));
-            indexes.filter(|&index| signers.keys.get(index) == committee.keys.get(index)).count()
+            self.list_current_signers(committee).get_count()
                 >= signers.get_threshold(Threshold::ExecutionResult)
         })
     }

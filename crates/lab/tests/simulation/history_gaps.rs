@@ -49,7 +49,8 @@ fn restore_beside_forger(
     restore_from_sources(kind, first_signed_height, &source_gaps, forger)
 }
 
-/// Like [`restore_beside_forger`], with the gaps of each source in `source_gaps`.
+/// Like [`restore_beside_forger`], with the gaps of the sources 0, 2 and 1 in `source_gaps`. The
+/// first two serve their own signature beside the retired one, so each vouches for a block only once.
 fn restore_from_sources(
     kind: ChangeKind,
     first_signed_height: Height,
@@ -62,7 +63,8 @@ fn restore_from_sources(
         PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. }
             if transit.time > 10 * SECOND =>
         {
-            let is_stored = |height| match source_gaps.get(usize::from(transit.from)) {
+            let is_stored = |height| match source_gaps.get([0, 2, 1, 3][usize::from(transit.from)])
+            {
                 Some(gaps) => !gaps.iter().any(|gap| gap.contains(&height)),
                 None => height >= 25,
             };
@@ -73,10 +75,15 @@ fn restore_from_sources(
             for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
                 certificate.header.ledger_time += u64::from(forger == Some(transit.from));
                 let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
-                let signer = if certificate.header.height < first_signed_height { 2 } else { 1 };
+                let signers = match (certificate.header.height < first_signed_height, transit.from)
+                {
+                    (true, _) => [0, 2],
+                    (false, 2) => [1, 2],
+                    (false, _) => [0, 1],
+                };
                 let sign_as =
                     |id| (id, transit.keys.create_signer("signing", id, 0).sign_digest(&digest));
-                certificate.signatures = vec![sign_as(0), sign_as(signer)];
+                certificate.signatures = signers.map(sign_as).into();
             }
         }
         _ => {}
@@ -106,7 +113,15 @@ fn blocks_below_a_gap_are_fetched_if_more_than_f_members_store_them() {
     assert_eq!(gaps, [20..=24], "blocks that f + 1 members store are not fetched");
 }
 
-/// Only member 0 stores the blocks 16 to 19, and only member 1 the blocks 10 and 11.
+/// Member 0 has signed them with its current key, and member 1 alone stores them.
+#[test]
+fn blocks_below_a_gap_are_fetched_if_a_signer_and_another_source_vouch_for_them() {
+    let source_gaps = [vec![1..=24], vec![1..=24], vec![20..=24]];
+    let (gaps, _) = restore_from_sources(ChangeKind::Rotation, 1, &source_gaps, None);
+    assert_eq!(gaps, [20..=24]);
+}
+
+/// Only member 0 stores the blocks 16 to 19, and only member 2 the blocks 10 and 11.
 #[test]
 fn blocks_that_more_than_f_members_store_are_fetched_below_two_unprovable_runs() {
     let source_gaps = [vec![10..=15, 20..=24], vec![12..=24]];

@@ -24,7 +24,7 @@ pub(super) enum BatchState {
 pub(crate) struct DownloadedBlock {
     pub metadata: BlockMetadata,
     pub source: ReplicaId,
-    /// Whether f + 1 peers have sent its header, which proves it whatever keys have signed.
+    /// Whether f + 1 members have sent its header or signed it with a current key.
     pub(super) is_confirmed: bool,
     /// One for each of the batches of the block.
     pub(super) states: Vec<BatchState>,

@@ -7,7 +7,9 @@ use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Author, BlockHeader, Height, Micros, ReplicaSet, SECOND, Tally, Threshold};
+use wulan_types::{
+    Author, BlockCertificate, BlockHeader, Height, Micros, ReplicaSet, SECOND, Tally, Threshold,
+};
 
 use super::block::FillResult;
 use super::download::BlockTag;
@@ -35,10 +37,15 @@ struct Window {
 }
 
 impl Window {
-    fn is_confirmed(&self, context: &Context, header: &BlockHeader) -> bool {
+    /// Returns whether f + 1 members vouch for the header under their current keys, each by a
+    /// signature or by an answer.
+    fn is_confirmed(&self, context: &Context, certificate: &BlockCertificate) -> bool {
         self.confirmations.as_ref().is_some_and(|headers| {
-            let senders = headers.select_members(&context.generations, |other| other == header);
-            senders.reaches_threshold(&context.generations, Threshold::PeerProgress)
+            let (generations, committee) = (&context.generations, context.get_committee());
+            let senders = headers.select_members(generations, |own| *own == certificate.header);
+            let members =
+                senders.get_members(generations).unite(certificate.list_current_signers(committee));
+            members.get_count() >= committee.get_threshold(Threshold::PeerProgress)
         })
     }
 
@@ -100,7 +107,7 @@ impl HistoryFill {
         let take_complete = |height| {
             self.downloader.get_block_mut(height).filter(|block| block.is_complete())?;
             let mut block = self.downloader.take_block(height)?;
-            block.is_confirmed = window.is_confirmed(context, &block.metadata.certificate.header);
+            block.is_confirmed = window.is_confirmed(context, &block.metadata.certificate);
             Some(block)
         };
         let blocks: Vec<_> = window.heights.clone().rev().map_while(take_complete).collect();
@@ -158,11 +165,15 @@ impl HistoryFill {
             return;
         }
         // Each pass tries other heights, and always the lowest of a gap.
-        let remaining_count = gaps.get(&last).map_or(0, |gap| last - gap.start());
-        let provable_height = self.provable_heights.range(..last).next_back();
+        let gap = gaps.get(&last).cloned().unwrap_or(last..=last);
+        let remaining_count = last - gap.start();
+        // No skip passes it, so the passes together try every height, whatever peers answer.
+        let pass_height = gap.start() + self.pass_count % (gap.end() - gap.start() + 1);
+        let next_height = (self.provable_heights.range(..last).next_back().copied())
+            .max(Some(pass_height).filter(|&height| height < last));
         let untried_count = (self.skip_length - 1 + self.pass_count % self.skip_length)
             .min(remaining_count / 2)
-            .min(provable_height.map_or(u64::MAX, |height| last - height - 1));
+            .min(next_height.map_or(u64::MAX, |height| last - height - 1));
         self.skipped_heights.insert(last - untried_count..=last);
         self.untried_heights = (untried_count > 0).then(|| last - untried_count..=last - 1);
         self.skip_length = if remaining_count == 0 { 1 } else { 2 * (untried_count + 1) };
@@ -224,5 +235,32 @@ impl HistoryFill {
         } else if !heights.is_empty() {
             self.window = Some(Window { heights, deadline: context.now + STALL_TIMEOUT, ..window });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn passes_without_a_source_try_every_height_with_few_stalls_each() {
+        let gaps = RangeInclusiveSet::from_iter([1..=1_000]);
+        let mut tried_heights = BTreeSet::new();
+        for pass_count in 0..1_000 {
+            let mut fill = HistoryFill { pass_count, ..HistoryFill::default() };
+            let mut stall_count = 0;
+            while let Some(height) =
+                fill.skipped_heights.gaps(&(1..=1_000)).last().map(|run| *run.end())
+            {
+                let (heights, denying_peers) = (height..=height, ReplicaSet::default());
+                fill.window =
+                    Some(Window { heights, deadline: 0, denying_peers, confirmations: None });
+                fill.handle_stall(0, &gaps);
+                tried_heights.insert(height);
+                stall_count += 1;
+            }
+            assert!(stall_count <= 30, "pass {pass_count} has {stall_count} stalls");
+        }
+        assert_eq!(tried_heights.len(), 1_000);
     }
 }
