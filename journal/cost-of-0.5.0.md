@@ -27,3 +27,7 @@ five minutes. It needs an idle machine.
 At e99b4fe, four replicas ran `instant-payments.toml --retention-s 60` once, on tmpfs and before encryption. They saved 62,013 requests a second and refused none, and all 56.4 million
 receipts passed the check. p99 was 1,090, 108 and 82 ms in the three lifetimes; the first ran beside the test suite. In the last two, replica 0 held 18.14 to 18.15 million records,
 1,540 MB of memory and 4.6 to 5.2 GB of disk.
+
+At 833da7e5, with encryption and `--retention-s 30`, it ran twice beside builds, at load averages of up to 50 and 70. The first run refused 12,407 of 55.8 million requests as `busy`, within four seconds.
+The second had the highest scheduling priority, saved all of them at 62,000 a second, and passed the check of 56.4 million receipts. p99 was 207, 676 and 745 ms; in the first run's quiet third lifetime it was 61 ms.
+Through the last two lifetimes, the tables held 18.13 to 18.15 million records, a replica at most 1,685 MB of memory, and the four data directories 13.8 to 14.4 GB.
