@@ -40,10 +40,13 @@ impl LeaderSelection {
         let estimate_host_cost = |member| {
             policy.get_leader_residual(member) + estimate_bank_cost(situation, member, margin_us)
         };
+        // A member without a new report may have failed together with the previous leader.
+        let has_reported = |member| situation.input.reports.iter().any(|own| own.signer == member);
         // Remote members are left out, so faulty members that pose as distant banks cannot pull the
         // leader much farther from a quorum than some correct member is.
         let candidates = (0..ranking.ranks.len() as ReplicaId)
             .filter(|&member| member != leader && ranking.is_eligible(member))
+            .filter(|&member| !is_new_leader || has_reported(member))
             .map(|member| {
                 let links_us = estimate_latency(conditions, &conditions.links.upper, member);
                 (links_us + estimate_host_cost(member), member)

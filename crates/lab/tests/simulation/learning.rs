@@ -128,7 +128,7 @@ fn slow_or_equivocating_lane_stops_delaying_leaderless_within_two_epochs() {
 }
 
 #[test]
-fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
+fn members_that_delay_only_rounds_stall_the_cluster_once() {
     let phase = "[[phase]]\nname = 'attack'\nduration_s = 20\nrate = 100\nrtt_ms = 50\n\
                  fault = [{ kind = 'slow_rounds', replicas = [1, 5], delay_ms = 300 }]";
     let outcome = run_phases(Policy::Learned, phase);
@@ -136,11 +136,10 @@ fn members_that_delay_only_rounds_stall_the_cluster_ever_more_rarely() {
         epoch.protocol == ProtocolKind::Leaderless
             && [1, 5].iter().any(|lane| !epoch.inactive_lanes.contains(lane))
     });
-    let stall_times = Vec::from_iter(times.iter().skip(1).step_by(2));
-    assert!(times.len() % 2 == 0 && (1..=3).contains(&stall_times.len()), "{times:?}");
-    for [first_s, second_s, third_s] in stall_times.array_windows() {
-        assert!(*third_s - *second_s > 2.0 * (*second_s - *first_s), "{times:?}");
-    }
+    assert_eq!(times.len(), 2, "the rounds wait for them between {times:?}");
+    let switch_times =
+        list_switch_times(&outcome, |epoch| epoch.protocol == ProtocolKind::Leaderless);
+    assert!(switch_times.len() <= 3, "{switch_times:?}");
 }
 
 #[test]

@@ -257,7 +257,7 @@ fn slow_lane_is_dropped_in_one_decision_and_a_second_one_ends_leaderless_in_one(
         fixture.run_altered_epochs(30, |_, report| {
             for &member in members {
                 (report.round_lag_us[member], report.vote_lag_us[member]) = (80_000, 80_000);
-                report.tail_latency_us += 10_000;
+                report.tail_latency_us += 25_000;
             }
         })
     };

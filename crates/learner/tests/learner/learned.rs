@@ -321,6 +321,17 @@ fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
     }
 }
 
+#[test]
+fn load_in_inactive_lanes_causes_no_switch_while_the_links_have_capacity() {
+    for colluders in [&COLLUDERS[..1], &COLLUDERS] {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+        let epochs =
+            Vec::from_iter((0..1_000).map(|_| run_loaded_epoch(&mut fixture, colluders, 3_000)));
+        let is_leaderless = |epoch: &EpochConfiguration| epoch.protocol == ProtocolKind::Leaderless;
+        assert!(epochs.iter().all(is_leaderless), "{} switches", count_switches(&epochs));
+    }
+}
+
 /// One member has an inactive lane, with `lane_request_count` requests in each `leaderless` epoch.
 /// From the first such epoch after 140 on, `leaderless` adds 300 ms for all banks. Returns how many
 /// epochs pass until the first switch.

@@ -70,6 +70,19 @@ fn leader_stays_until_it_fails_and_then_goes_to_the_back() {
 }
 
 #[test]
+fn successor_is_not_replaced_by_a_member_that_has_crashed_with_the_leader() {
+    let mut fixture = Fixture::new(PBFT, Network::Sites);
+    fixture.run_epochs(5);
+    let is_crashed = |member: ReplicaId| get_site(member.into()) == 'c';
+    let order = fixture.get_configuration().leader_order.clone();
+    let record = fixture.decide_with(|input| {
+        input.last_proposer = order.iter().copied().find(|&member| !is_crashed(member));
+        input.reports.retain(|report| !is_crashed(report.signer));
+    });
+    assert!(!is_crashed(record.decision.configuration.leader_order[0]));
+}
+
+#[test]
 fn failing_leaders_never_repeat_before_all_have_led() {
     let mut fixture = Fixture::new(PBFT, NEAR);
     let mut leaders = BTreeSet::new();
