@@ -1,15 +1,22 @@
 //! Recovery from a restart, from lost messages and from a failed subset of voters.
 
-use wulan_types::{Micros, NO_LEADER, Recipients, ReplicaId, Slot, Threshold, VoteKind, decode};
+use wulan_types::{
+    Micros, NO_LEADER, Recipients, ReplicaId, SECOND, Slot, Threshold, VoteKind, decode,
+};
 
 use super::reports::derive_plan;
 use super::slot::Record;
 use super::{ActiveView, StableLeader};
 use crate::context::{LARGE_COST, send_after_sync, send_at_once};
+use crate::pacemaker::TICK_INTERVAL;
 use crate::{Host, Message, Proposal, Protocol, Setup, Status};
 
 /// The most slots whose votes one `Status` makes a peer resend.
 const MAX_RESENT_SLOTS: usize = 64;
+/// In a stall all peers ask at once, so together they get the votes of at most this many slots.
+const MAX_STALL_RESENT_SLOTS: usize = 256;
+/// Bounds the wait for the own links, whose measured queue may hold only batches.
+const MAX_QUEUE_WAIT: Micros = 2 * SECOND;
 
 impl StableLeader {
     pub(super) fn restore_records(&mut self, setup: &Setup) {
@@ -167,10 +174,17 @@ impl StableLeader {
         if self.pacemaker.get_request(&self.context, self.context.get_own_id()) > status.view {
             self.send_view_request(host, to.clone());
         }
-        if let Some(ActiveView { new_view: Some(new_view), .. }) = &self.active_view
+        let (now, queue_delay) = (host.get_time(), host.get_environment().egress_queue_us);
+        if let Some(active_view) = &mut self.active_view
             && self.context.is_leader(view)
             && (status.view, status.is_active) < (view, true)
+            && let sent_at =
+                active_view.new_view_sent_at.entry(from).or_insert(active_view.activated_at)
+            // An earlier copy may still wait for the own links, unless the link is new.
+            && (!status.is_stalled || now >= *sent_at + (2 * queue_delay).min(MAX_QUEUE_WAIT))
+            && let Some(new_view) = &active_view.new_view
         {
+            *sent_at = now;
             send_after_sync(host, to.clone(), Message::NewView(new_view.clone()));
         }
         let first_slot = status.committed_slot.saturating_add(1);
@@ -180,14 +194,23 @@ impl StableLeader {
             let missing = (first_slot..Slot::MAX).map(|round| (round, own_id));
             rounds.send_headers(&self.context, host, from, missing);
         }
+        // Links lose nothing while they last, so a stall behind a queue is the queue's effect, and
+        // copies of every proposal would prolong it.
+        let resent_count = match status.is_stalled {
+            false => MAX_RESENT_SLOTS,
+            true if queue_delay > TICK_INTERVAL => 1,
+            true => MAX_STALL_RESENT_SLOTS / self.context.get_committee().get_size(),
+        };
         let later_slots = self.slots.range_mut(first_slot..);
         let missing_slots =
             later_slots.filter(|(slot, _)| status.decided_slots.binary_search(slot).is_err());
-        for (_, state) in missing_slots.take(MAX_RESENT_SLOTS) {
+        for (index, (_, state)) in missing_slots.take(MAX_RESENT_SLOTS).enumerate() {
             if status.is_stalled {
                 self.context.set_statement(&mut state.stalled_peers, from, ());
             }
-            state.resend_votes(host, &to);
+            if index < resent_count {
+                state.resend_votes(host, &to);
+            }
         }
     }
 }

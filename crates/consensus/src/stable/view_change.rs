@@ -368,8 +368,12 @@ impl StableLeader {
             self.context.report_checkpoint(host, source, checkpoint);
         }
         // The timers keep running, or a late `NewView` would double what a faulty leader costs.
-        self.active_view =
-            Some(ActiveView { plan, new_view: Some(new_view), ..ActiveView::default() });
+        self.active_view = Some(ActiveView {
+            plan,
+            new_view: Some(new_view),
+            activated_at: now,
+            ..ActiveView::default()
+        });
         for (&slot, state) in &mut self.slots {
             state.opened_at = now;
             state.has_partial_votes = false;

@@ -1,6 +1,6 @@
 //! Message patterns, pipelining and the end of an epoch, without a leader change.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use wulan_consensus::Message;
@@ -191,4 +191,28 @@ fn hotstuff2_repeats_a_lost_fetch_while_its_views_advance() {
     assert_eq!(cluster.nodes[3].get_executed_slot(), 0);
     cluster.filter = Box::new(|_, _, _| true);
     cluster.assert_progress(5, SECOND);
+}
+
+#[test]
+fn leader_whose_links_queue_resends_one_proposal_to_a_stalled_peer() {
+    let [idle_count, queueing_count] = [0, 100 * MILLISECOND].map(|egress_queue_us| {
+        let mut cluster = Cluster::with_defaults(Pbft, 4);
+        cluster.nodes[0].host.environment.egress_queue_us = egress_queue_us;
+        let sent_slots = Rc::new(RefCell::new(Vec::new()));
+        let recorded_slots = sent_slots.clone();
+        cluster.filter = Box::new(move |_, to, message| {
+            if let (1, Message::Proposal(proposal)) = (to, &*message) {
+                recorded_slots.borrow_mut().push(proposal.get_ballot().slot);
+            }
+            !matches!(message, Message::Vote(_))
+        });
+        cluster.run_for(280 * MILLISECOND);
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.assert_progress(20, 3 * SECOND);
+        let slots = sent_slots.borrow();
+        let is_resent = |slot: &u64| slots.iter().filter(|other| *other == slot).count() > 1;
+        (1..=20).filter(is_resent).count()
+    });
+    assert!(idle_count > 5, "idle_count is {idle_count}");
+    assert_eq!(queueing_count, 1);
 }
