@@ -1,8 +1,7 @@
 //! More load than the cluster carries, and disturbances that are no overload.
 
 use wulan_lab::scenario::{FaultKind, Scenario};
-use wulan_lab::simulation::{Hardware, Plan, RunOutcome, run_plan};
-use wulan_lab::statistics::get_saved_latency;
+use wulan_lab::simulation::{Hardware, Plan, run_plan};
 use wulan_lab::summary::PhaseSummary;
 use wulan_types::{MILLISECOND, Policy, ProtocolKind, Replication, SECOND};
 
@@ -104,33 +103,19 @@ fn run_overload(
             ("warm_up", 3, capacity / 2, keys),
             ("normal", 2, capacity / 2, keys),
             ("onset", 4, factor * capacity, keys),
-            ("overload", 6, factor * capacity, keys),
+            // One block can hold 0.6 s of receipts, so a short phase would depend on where it ends.
+            ("overload", 12, factor * capacity, keys),
             ("drain", 5, capacity / 2, keys),
             ("after", 2, capacity / 2, keys),
         ],
     );
     plan.scenario.seed += seed_offset;
-    let outcome = run_checked(&plan);
-    let summary = &outcome.summary;
+    let summary = run_checked(&plan).summary;
     let [_, normal, _, overload, _, after] = &summary.phases[..] else { unreachable!() };
     assert_eq!((overload.unanswered, after.saved), (0, after.offered), "{factor} times");
     let [normal_ms, after_ms] = [normal, after].map(|phase| phase.p99_ms.unwrap());
     assert!(after_ms <= 1.25 * normal_ms, "{factor} times: {after_ms} ms, {normal_ms} before");
-    fit_receipt_rate(&outcome, overload)
-}
-
-/// Returns the least-squares slope of the count of receipts during `phase`. One block can hold a
-/// tenth of them, so the plain count depends on whether it falls just inside the phase.
-fn fit_receipt_rate(outcome: &RunOutcome, phase: &PhaseSummary) -> f64 {
-    let duration_s = phase.end_s - phase.start_s;
-    let saved = (outcome.requests.iter())
-        .filter(|record| !record.is_retry && get_saved_latency(record).is_some());
-    let weights = saved.map(|record| {
-        let time_s = record.answered_at.saturating_sub(outcome.started_at) as f64 / SECOND as f64;
-        let fraction = ((time_s - phase.start_s) / duration_s).clamp(0.0, 1.0);
-        6.0 * fraction * (1.0 - fraction)
-    });
-    weights.sum::<f64>() / duration_s
+    overload.saved_per_s
 }
 
 fn check_overload(hardware: Hardware, keys: &str, capacity: u32, factors: &[u32]) {
