@@ -3,13 +3,16 @@
 use wulan_types::{Author, BatchId, ReplicaId, compute_cost};
 
 use super::Mempool;
-use crate::Message;
 use crate::acks::MAX_DELIVERIES;
 use crate::context::Context;
 use crate::lane::Lane;
+use crate::{LaneStatus, Message};
 
 /// The most acks in one message, for each lane of the cluster.
 const MAX_ACKS_PER_LANE: usize = 64;
+/// The most acks with digests that one refresh repeats to all peers together. A stall of the cluster
+/// stalls every lane, and their repetitions alone would fill a thin uplink and prolong it.
+const MAX_REPEATED_ACK_COUNT: usize = 1_536;
 
 impl Mempool {
     pub(super) fn handle_acks(&mut self, author: Author, message: Message) {
@@ -28,11 +31,7 @@ impl Mempool {
         {
             return;
         }
-        self.sender.record_deliveries(
-            context.now,
-            from,
-            deliveries.into_iter().take(MAX_DELIVERIES),
-        );
+        self.sender.record_deliveries(context, from, deliveries.into_iter().take(MAX_DELIVERIES));
         self.router.record_status(context.now, from, lane_status);
         let (acker, max_count) =
             (Author { incarnation, ..author }, MAX_ACKS_PER_LANE * lanes.len());
@@ -65,10 +64,15 @@ impl Mempool {
             let message = Message::from_acks(
                 acks.to_vec(),
                 self.get_ack_incarnation(),
-                self.get_lane_status(),
+                self.address_status(self.get_lane_status(), peer),
             );
             self.context.send_message(peer, message);
         }
+    }
+
+    /// Completes `status` for the receiver `peer`.
+    fn address_status(&self, status: LaneStatus, peer: ReplicaId) -> LaneStatus {
+        LaneStatus { is_receiver_slow: self.sender.get_slow_peers().contains(peer), ..status }
     }
 
     fn get_ack_incarnation(&self) -> u64 {
@@ -87,15 +91,26 @@ impl Mempool {
         }
     }
 
-    fn broadcast_acks(&mut self) {
-        let (mut acks, is_refresh) = self.context.ack_queue.take_acks(self.context.now);
+    /// Appends the highest ack of each lane to `acks`, and returns the earlier acks of as many stalled
+    /// lanes as fit in one refresh. The other stalled lanes are first in the next.
+    fn refresh_acks(&mut self, acks: &mut Vec<BatchId>) -> Vec<BatchId> {
+        let (lane_count, first_index) = (self.lanes.len(), self.next_repeated_lane);
         let mut stalled_acks = Vec::new();
-        for lane in self.lanes.iter_mut().take_while(|_| is_refresh) {
-            match lane.update_stall() {
-                true => lane.repeat_acks(&mut stalled_acks),
-                false => acks.extend(lane.list_acked().next_back()),
+        for index in (first_index..lane_count).chain(0..first_index) {
+            let lane = &mut self.lanes[index];
+            if lane.update_stall() && stalled_acks.len() * lane_count < MAX_REPEATED_ACK_COUNT {
+                lane.repeat_acks(&mut stalled_acks);
+                self.next_repeated_lane = (index + 1) % lane_count;
+            } else {
+                acks.extend(lane.list_acked().next_back());
             }
         }
+        stalled_acks
+    }
+
+    fn broadcast_acks(&mut self) {
+        let (mut acks, is_refresh) = self.context.ack_queue.take_acks(self.context.now);
+        let stalled_acks = if is_refresh { self.refresh_acks(&mut acks) } else { Vec::new() };
         let mut deliveries = self.context.ack_queue.take_deliveries();
         let unresolved = self.lanes.iter().filter(|lane| lane.tags.needs_digests(&self.context));
         let unresolved_lanes = Vec::from_iter(unresolved.map(|lane| lane.owner));
@@ -126,6 +141,7 @@ impl Mempool {
                 .map(|(_, tag)| tag)
                 .collect();
             let unresolved_lanes = unresolved_lanes.clone();
+            let lane_status = self.address_status(lane_status, peer);
             self.context.send_message(
                 peer,
                 Message::Acks {

@@ -9,7 +9,7 @@ mod window;
 
 use wulan_types::{
     BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal, ReplicaId,
-    ReplicaSet, Request, SECOND, Tip,
+    ReplicaSet, Request, SECOND, Threshold, Tip,
 };
 
 pub use self::entry_queue::AdmissionState;
@@ -47,9 +47,9 @@ pub struct Router {
     batch_times: Vec<Micros>,
     inactive_lanes: ReplicaSet,
     is_lagging: bool,
-    /// Whether the own links queue far more than most members'. With a bare quorum all lanes are
-    /// certified equally late, so nothing else shows which member should shed load.
-    has_slow_links: bool,
+    /// Whether this member sends or receives far more slowly than most. With a bare quorum all lanes
+    /// are certified equally late, so nothing else shows which member should shed load.
+    is_slow: bool,
     near_peers: Option<ReplicaSet>,
     leadership: Leadership,
     outage_until: Micros,
@@ -73,7 +73,7 @@ impl Router {
             batch_times: vec![0; replica_count],
             inactive_lanes: ReplicaSet::default(),
             is_lagging: false,
-            has_slow_links: false,
+            is_slow: false,
             near_peers: None,
             leadership: Leadership::Stable,
             outage_until: 0,
@@ -121,7 +121,7 @@ impl Router {
     }
 
     fn should_shed_load(&self) -> bool {
-        self.is_lagging || self.has_slow_links
+        self.is_lagging || self.is_slow
     }
 
     pub fn get_deliverable_memory(&self, context: &Context) -> usize {
@@ -167,6 +167,7 @@ impl Router {
             egress_delay_ms: context.get_egress_delay_ms(),
             ordering_delay_ms: u8::try_from(ordering_round_trip / 2 / MILLISECOND)
                 .unwrap_or(u8::MAX),
+            is_receiver_slow: false,
         }
     }
 
@@ -265,6 +266,16 @@ impl Router {
         compute_median(peers.map(|peer| get_value(self.forwarder.get_status(peer))))
     }
 
+    /// Returns whether the own links queue far more than the median peer's, or a correct peer finds
+    /// this member slow to receive.
+    fn is_slower_than_peers(&self, context: &Context) -> bool {
+        let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
+        let reporters = (context.keyring.get_peers())
+            .filter(|&peer| self.forwarder.get_status(peer).is_receiver_slow);
+        u16::from(context.get_egress_delay_ms()) > 2 * median_ms + SLOW_LINK_MARGIN_MS
+            || reporters.count() >= context.get_threshold(Threshold::PeerProgress)
+    }
+
     /// Updates the slowly changing estimates.
     pub fn run_maintenance(&mut self, context: &mut Context) {
         // Behind standing queues or without CPU time, a long gap between blocks is part of the overload.
@@ -276,9 +287,7 @@ impl Router {
         self.grants.expire_charges(context.now);
         self.near_peers = context.select_near_peers();
         self.forwarder.update_targets(context, self.share.get_excess_percent(context.now));
-        let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
-        self.has_slow_links =
-            u16::from(context.get_egress_delay_ms()) > 2 * median_ms + SLOW_LINK_MARGIN_MS;
+        self.is_slow = self.is_slower_than_peers(context);
         let heard_times = || {
             context
                 .keyring
@@ -312,7 +321,7 @@ impl Router {
         // Forwards may be absent, or wait in the own links too. The lanes' delays then predict their gain.
         let hop_delay = context.timing.get_dissemination_delay() + context.timing.batch_interval;
         let are_forwards_faster = is_late
-            || self.has_slow_links
+            || self.is_slow
             || self.forwarder.is_faster_than_own_lane()
             || self.window.get_queueing_delay() > 2 * median_delay + hop_delay;
         let mean_load = context.total_load / self.count_live_lanes(context.now) as u64;

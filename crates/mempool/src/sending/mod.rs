@@ -1,5 +1,6 @@
 //! Sends batches through the peers' windows.
 
+mod slow_peers;
 mod verifiers;
 mod window;
 
@@ -9,6 +10,7 @@ use std::sync::Arc;
 
 use wulan_types::{Batch, LinkLoad, Micros, Recipients, ReplicaId, ReplicaSet, Tip};
 
+use self::slow_peers::SlowPeerDetector;
 use self::verifiers::VerifierSelector;
 use self::window::SendWindow;
 use crate::context::Context;
@@ -100,6 +102,7 @@ pub struct Sender {
     /// Of the pending own batches that have not been sent yet.
     party_copies: BTreeMap<Tip, PartyCopies>,
     verifiers: VerifierSelector,
+    slow_peers: SlowPeerDetector,
     /// Includes every peer for which an own batch is unsent, unless that is being encoded.
     waiting_peers: ReplicaSet,
     /// The peers that are too far behind to store a shard form.
@@ -114,6 +117,7 @@ impl Sender {
             shard_forms: ShardForms::default(),
             party_copies: BTreeMap::new(),
             verifiers: VerifierSelector::new(context.get_replica_count()),
+            slow_peers: SlowPeerDetector::new(context.get_replica_count()),
             waiting_peers: ReplicaSet::default(),
             paused_peers: ReplicaSet::default(),
         }
@@ -134,7 +138,8 @@ impl Sender {
             self.party_copies.insert(batch.id.get_tip(), copies);
             let verifiers = match batch.header.value.get_signature_code() {
                 Some(_) => {
-                    self.verifiers.assign_verifiers(context, batch.id.get_tip(), self.paused_peers)
+                    let (tip, slow_peers) = (batch.id.get_tip(), self.get_slow_peers());
+                    self.verifiers.assign_verifiers(context, tip, self.paused_peers, slow_peers)
                 }
                 None => ReplicaSet::default(),
             };
@@ -198,11 +203,21 @@ impl Sender {
 
     pub fn record_deliveries(
         &mut self,
-        now: Micros,
+        context: &Context,
         peer: ReplicaId,
         tags: impl Iterator<Item = DeliveryTag>,
     ) {
-        self.windows[usize::from(peer)].record_deliveries(now, tags);
+        if let Some(age) = self.windows[usize::from(peer)].record_deliveries(context.now, tags) {
+            self.slow_peers.record_delivery(context, peer, age);
+        }
+    }
+
+    pub fn update_slow_peers(&mut self, context: &Context) {
+        self.slow_peers.update_slow_peers(context);
+    }
+
+    pub fn get_slow_peers(&self) -> ReplicaSet {
+        self.slow_peers.get_slow_peers()
     }
 
     pub fn is_window_closed(&self, context: &Context, peer: ReplicaId) -> bool {

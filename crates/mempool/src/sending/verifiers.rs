@@ -26,17 +26,19 @@ impl VerifierSelector {
     }
 
     /// Returns an optimistic leader, and the f + 2 responsive peers that were late least recently.
+    /// `slow_peers` come after the other responsive ones.
     pub fn assign_verifiers(
         &mut self,
         context: &Context,
         tip: Tip,
         paused_peers: ReplicaSet,
+        slow_peers: ReplicaSet,
     ) -> ReplicaSet {
         let mut peers = Vec::from_iter(list_verifier_candidates(context, context.keyring.own_id));
         peers.sort_by_cached_key(|&peer| {
             let is_absent =
                 paused_peers.contains(peer) || context.now >= context.get_silence_time(peer);
-            (is_absent, self.late_times[usize::from(peer)])
+            (is_absent, slow_peers.contains(peer), self.late_times[usize::from(peer)])
         });
         let leader = context.leader.filter(|_| context.has_optimistic_leader);
         let verifiers =

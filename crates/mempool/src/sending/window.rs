@@ -36,13 +36,21 @@ impl SendWindow {
     }
 
     /// Frees the batches with `tags` and all earlier ones, which have left the queue or are lost.
-    pub fn record_deliveries(&mut self, now: Micros, tags: impl Iterator<Item = DeliveryTag>) {
+    /// Returns how long ago the last of them was sent.
+    pub fn record_deliveries(
+        &mut self,
+        now: Micros,
+        tags: impl Iterator<Item = DeliveryTag>,
+    ) -> Option<Micros> {
+        let mut age = None;
         for tag in tags {
             if let Some(index) = self.in_flight.iter().position(|entry| entry.tag == tag) {
+                age = Some(now - self.in_flight[index].sent_at);
                 self.free_oldest(index + 1);
                 self.delivered_at = now;
             }
         }
+        age
     }
 
     fn free_oldest(&mut self, count: usize) {

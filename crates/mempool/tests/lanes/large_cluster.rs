@@ -123,3 +123,19 @@ fn voters_fetch_a_full_form_that_only_the_leader_has() {
     cluster.run_for(7 * ROUND_TRIP);
     assert_eq!(cluster.replicas[3].executed[usize::from(FAULTY_OWNER)], tip);
 }
+
+#[test]
+fn stall_of_all_lanes_does_not_multiply_the_ack_traffic() {
+    let mut cluster = create_cluster(Replication::Full, TipMode::Optimistic);
+    cluster.replicas.iter_mut().for_each(|replica| replica.rate = BANK_RATE / 2);
+    let [normal_bytes, stalled_bytes] = [false, true].map(|is_stalled| {
+        cluster.is_stalled = is_stalled;
+        cluster.run_for(SECOND / 2);
+        cluster.replicas[5].counters = Counters::default();
+        cluster.run_for(SECOND / 2);
+        cluster.replicas[5].counters.ack_bytes
+    });
+    assert!(stalled_bytes < normal_bytes * 5 / 4, "{stalled_bytes} bytes, {normal_bytes} before");
+    cluster.is_stalled = false;
+    cluster.assert_drains_within(SECOND);
+}

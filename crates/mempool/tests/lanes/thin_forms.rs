@@ -2,10 +2,10 @@
 
 use std::sync::Arc;
 
-use wulan_mempool::{MempoolConfig, Message};
+use wulan_mempool::{LaneStatus, MempoolConfig, Message};
 use wulan_types::{Batch, MILLISECOND, ReplicaSet, Replication, Request, SECOND, Tip};
 
-use crate::cluster::{Cluster, Packet};
+use crate::cluster::{Cluster, Counters, Packet};
 use crate::large_cluster::{list_verified_percentages, run_load};
 
 fn create_cluster() -> Cluster {
@@ -99,4 +99,35 @@ fn restart_of_all_replicas_loses_no_sealed_request() {
     (0..9).for_each(|id| cluster.restart_replica(id));
     cluster.is_stalled = false;
     cluster.assert_drains_within(2 * SECOND);
+}
+
+#[test]
+fn slowest_member_of_a_bare_quorum_sheds_its_lane_and_its_verifications() {
+    let mut cluster = create_cluster();
+    cluster.cpu_permille = 800;
+    cluster.batch_interval = 25 * MILLISECOND;
+    cluster.replicas[9..].iter_mut().for_each(|replica| replica.is_up = false);
+    cluster.replicas[4].batch_queue_delay = 120 * MILLISECOND;
+    cluster.replicas.iter_mut().for_each(|replica| replica.rate = 400);
+    cluster.run_for(4 * SECOND);
+    cluster.replicas.iter_mut().for_each(|replica| replica.counters = Counters::default());
+    cluster.run_for(SECOND);
+    let [slow, other] = [4, 5].map(|index| &cluster.replicas[index].counters);
+    assert!(slow.sealed_requests < other.sealed_requests / 2, "{}", slow.sealed_requests);
+    assert!(slow.verified_requests < other.verified_requests / 4, "{}", slow.verified_requests);
+    cluster.assert_drains_within(SECOND);
+}
+
+#[test]
+fn faulty_members_alone_cannot_make_a_member_shed_its_load() {
+    let mut cluster = create_cluster();
+    let status = LaneStatus { is_receiver_slow: true, ..LaneStatus::AVAILABLE };
+    let packet = Packet::Message(Message::from_acks(Vec::new(), 0, status));
+    for (first_reporter, expected) in [(9, false), (8, true)] {
+        cluster.replicas[first_reporter..].iter_mut().for_each(|replica| replica.is_up = false);
+        cluster.run_for(100 * MILLISECOND);
+        (first_reporter..13).for_each(|from| cluster.send_packet(from as _, 4, &packet));
+        cluster.run_for(100 * MILLISECOND);
+        assert_eq!(cluster.replicas[4].mempool.update_admission(0).0.is_lagging, expected);
+    }
 }
