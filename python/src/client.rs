@@ -80,7 +80,7 @@ fn parse_terms(
 ) -> PyResult<PaymentTerms> {
     let day = day.as_deref().map(parse_text).transpose()?.map(PaymentDate::Day);
     let date = day.or(accepted_at.map(PaymentDate::AcceptedAt));
-    Ok(PaymentTerms { date, deadline, is_rejection_final, content_tag: None })
+    Ok(PaymentTerms { date, deadline, is_rejection_final, ..PaymentTerms::default() })
 }
 
 /// The fields of `wulan.TerminalRow`, `AccountRow` or `CapRow`.

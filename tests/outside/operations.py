@@ -68,6 +68,7 @@ class Terms(NamedTuple):
     is_rejection_final: bool = False
     content_tag: bytes = b""
     """The encoding of a keyed tag. This client sends no other."""
+    is_payee_omitted: bool = False
 
 
 NO_TERMS = Terms()
@@ -257,7 +258,8 @@ def encode_terms(terms: Terms) -> bytes:
     elif terms.accepted_at is not None:
         date = b"\x01\x01" + encode_integer(terms.accepted_at, 8)
     deadline = encode_option(None if terms.deadline is None else encode_integer(terms.deadline, 8))
-    rest = bytes([terms.is_rejection_final]) + encode_option(terms.content_tag or None)
+    flags = terms.is_rejection_final + 2 * terms.is_payee_omitted
+    rest = bytes([flags]) + encode_option(terms.content_tag or None)
     return b"" if terms == NO_TERMS else date + deadline + rest
 
 
@@ -269,8 +271,11 @@ def read_terms(reader: Reader) -> Terms:
         else:
             day = reader.read_integer(4)
     deadline = reader.read_integer(8) if reader.read_bool() else None
-    terms = Terms(day, accepted_at, deadline, reader.read_bool())
-    terms = terms._replace(content_tag=reader.read_fixed(34 * reader.read_bool()))
+    flags = reader.read_integer(1)
+    if flags > 3:
+        raise DecodeError(f"the terms have flags {flags}, expected 0 to 3")
+    content_tag = reader.read_fixed(34 * reader.read_bool())
+    terms = Terms(day, accepted_at, deadline, bool(flags & 1), content_tag, bool(flags & 2))
     if terms == NO_TERMS:
         raise DecodeError("the terms are empty")
     return terms

@@ -42,6 +42,7 @@ impl TermArguments {
             date: self.date.map(PaymentDate::Day).or(self.accepted_at.map(PaymentDate::AcceptedAt)),
             deadline: self.deadline,
             is_rejection_final: self.final_rejection,
+            is_payee_omitted: false,
             content_tag: None,
         }
     }

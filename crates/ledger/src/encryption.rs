@@ -1,4 +1,4 @@
-//! The changes of the [`KeyDirectory`]. No payment's outcome depends on it.
+//! The changes of the [`KeyDirectory`].
 
 use std::sync::Arc;
 

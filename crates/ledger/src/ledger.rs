@@ -298,6 +298,8 @@ impl Ledger {
         if self.state.totals.ledger_time > *window.end() {
             return Ok(Some(Outcome::Rejected(Rejection::Expired)));
         }
+        // A refusal leaves the id unused, so the client can encrypt the payment again.
+        self.state.totals.key_directory.check_omitted_payee(&request.operation)?;
         if count_generated_entries(&request.operation) > generation_budget {
             return Err(Refusal::Busy);
         }

@@ -380,6 +380,7 @@ fn references_and_terms_survive_their_compression() {
         date: Some(PaymentDate::Day(TimeZone::default().get_date(0))),
         deadline: Some(u64::MAX),
         is_rejection_final: true,
+        is_payee_omitted: true,
         content_tag: Some(ContentTag {
             rule: ContentRule::ISO_TRANSACTION,
             digest: Digest([3; 32]),

@@ -76,6 +76,7 @@ fn the_largest_remittance_fits_the_largest_transfer() {
         date: Some(PaymentDate::AcceptedAt(1)),
         deadline: Some(1),
         is_rejection_final: true,
+        is_payee_omitted: false,
         content_tag: Some(ContentTag {
             rule: ContentRule::ISO_TRANSACTION,
             digest: Digest::default(),

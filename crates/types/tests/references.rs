@@ -79,6 +79,7 @@ fn terms_have_one_encoding() {
         date: Some(PaymentDate::AcceptedAt(1)),
         deadline: Some(2),
         is_rejection_final: true,
+        is_payee_omitted: false,
         content_tag: Some(tag),
     };
     let expected = format!("0101010000000000000001020000000000000001010200{}", tag.digest);

@@ -6,8 +6,10 @@ use std::process::Stdio;
 
 use rustix::process::Signal;
 use serde_json::Value;
-use wulan_client::{Client, Cluster, FeedEnd, FeedOptions};
-use wulan_types::{BankId, Ed25519, PageScope, SignatureScheme};
+use wulan_client::{
+    Client, ClientOptions, Cluster, FeedEnd, FeedOptions, RemittanceKeys, Settlement,
+};
+use wulan_types::{BankId, Ed25519, Operation, Outcome, PageScope, Rejection, SignatureScheme};
 
 use crate::harness::{
     ProcessGroup, Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
@@ -70,14 +72,19 @@ fn list_remittances(directory: &Path, arguments: &str) -> Vec<String> {
     rows.filter_map(|row| Some(row["remittance"].as_str()?.to_owned())).collect()
 }
 
+fn create_client(directory: &Path, key_path: &str) -> Client {
+    let genesis = wulan_node::read_genesis_file(&directory.join("genesis.json")).unwrap();
+    let key = fs::read_to_string(directory.join(key_path)).unwrap();
+    let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
+    let remittance_keys = RemittanceKeys::read_beside(directory.join(key_path)).unwrap().into();
+    let options = ClientOptions { remittance_keys, ..Default::default() };
+    Client::new(Cluster::new(genesis.into()).unwrap(), signer, 0, options)
+}
+
 /// Reads a range of the feed that ends before `bank` was added.
 fn read_first_block(directory: &Path, bank: u16) {
-    let genesis = wulan_node::read_genesis_file(&directory.join("genesis.json")).unwrap();
-    let key = fs::read_to_string(directory.join(format!("bank-{bank}/admin.key"))).unwrap();
-    let signer = Ed25519.create_signer(&hex::FromHex::from_hex(key.trim()).unwrap());
     tokio::runtime::Runtime::new().unwrap().block_on(async {
-        let client =
-            Client::new(Cluster::new(genesis.into()).unwrap(), signer, 0, Default::default());
+        let client = create_client(directory, &format!("bank-{bank}/admin.key"));
         let options = FeedOptions { end: FeedEnd::Height(1), ..FeedOptions::default() };
         let mut stream = client.stream_feed(PageScope::Bank(BankId(bank)), options);
         let page = stream.receive_page().await.unwrap().unwrap().page;
@@ -145,6 +152,36 @@ fn an_observer_of_coded_batches_takes_snapshots_and_decodes_remittances() {
     assert_eq!(list_remittances(path, feed), [text.clone(), text]);
     assert_eq!(run_wulan(path, "status --home node-9", 0)["history"]["missing_share_count"], 0);
     run_wulan(path, "audit --home node-9", 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_new_bank_reads_a_remittance_that_was_signed_before_it_joined() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    run_wulan(path, "register bank --directory bank-4 --name New --bank 4", 0);
+    let client = create_client(path, "bank-0/terminal.key");
+    let sign_credit = |reference: Option<&str>, text: &str| {
+        let [from, to] = ["0-1", "4-1"].map(|account| account.parse().unwrap());
+        let (reference, text) = (reference.map(|own| own.parse().unwrap()), text.as_bytes());
+        client.sign_request(Operation::create_transfer(from, to, 1, reference, text), text)
+    };
+    let settle_request = async |request| match client.settle_request(request).await {
+        Settlement::Saved(receipt) => receipt.proof.entry.outcome,
+        other => panic!("the settlement is {other:?}, expected a receipt"),
+    };
+    let error = sign_credit(None, "plain").unwrap_err().to_string();
+    assert!(error.contains("bank 4 does not exist"), "{error}");
+    assert!(!client.has_recent_key_directory());
+    let outcome = settle_request(sign_credit(Some("A"), "rejected").unwrap()).await;
+    assert_eq!(outcome, Outcome::Rejected(Rejection::UnknownAccount));
+
+    let early = sign_credit(Some("B"), "early").unwrap();
+    submit_proposal(path, "add-bank bank-4/bank.json", 0..3, 0);
+    run_wulan(path, "admin open-account 4-1 --key bank-4/admin.key", 0);
+    assert_eq!(settle_request(early).await, Outcome::Settled);
+    assert_eq!(settle_request(sign_credit(None, "plain").unwrap()).await, Outcome::Settled);
+    assert_eq!(list_remittances(path, "feed 4 --key bank-4/admin.key"), ["early", "plain"]);
 }
 
 #[test]

@@ -20,6 +20,7 @@ fn replace_details(
     mut operation: Operation,
     content_tag: Option<ContentTag>,
     remittance: &[u8],
+    is_payee_omitted: bool,
 ) -> Operation {
     let (transfer, has_digest) = match &mut operation {
         Operation::ReferencedTransfer(transfer) => {
@@ -30,6 +31,7 @@ fn replace_details(
         _ => return operation,
     };
     transfer.terms.content_tag = content_tag;
+    transfer.terms.is_payee_omitted = is_payee_omitted;
     transfer.remittance_digest =
         if has_digest { hash_remittance(remittance) } else { Default::default() };
     operation
@@ -147,10 +149,15 @@ impl Client {
                 .ok_or(EncryptionError::PlainDeclaration)?;
             return Ok((operation, text.into()));
         };
-        let mut tag = None;
+        let (mut tag, payee) = (None, transfer.1.bank);
+        let is_payee_omitted = !text.is_empty() && !directory.has_keys(payee);
         if let Some(transfer) = operation.get_details() {
             operation.check_remittance_digest(hash_remittance(text))?;
             tag = Some(self.create_keyed_tag(&directory, transfer)?);
+        } else if is_payee_omitted {
+            // Without terms, it would settle if that bank were added before its execution.
+            self.0.cluster.key_directory.expire_directory();
+            return Err(EncryptionError::MissingBankKeys(payee).into());
         }
         let envelope = match text {
             [] => Vec::new(),
@@ -161,7 +168,7 @@ impl Client {
                 text,
             )?,
         };
-        Ok((replace_details(operation, tag, &envelope), envelope.into()))
+        Ok((replace_details(operation, tag, &envelope, is_payee_omitted), envelope.into()))
     }
 
     /// Reverses [`Self::encrypt_request`], if this client has the keys.
@@ -184,7 +191,7 @@ impl Client {
             tag = Some(key.decrypt_tag(TagScope::from_transfer(cluster_id, transfer), keyed_tag))
                 .filter(|tag| tag.rule != ContentRule::REMITTANCE);
         }
-        Some((replace_details(operation.clone(), tag, &text.0), text.0))
+        Some((replace_details(operation.clone(), tag, &text.0, false), text.0))
     }
 
     /// Encrypts a referenced payment with the current keys. It keeps the id, so at most one of the two
@@ -210,16 +217,7 @@ impl Client {
             return submit(request.clone()).await;
         }
         loop {
-            let mut result = self.read_key_directory().await;
-            // The payee may be a new bank, and a replica that lags would accept the envelope without it.
-            if let (Ok(directory), Some((_, to, _))) = (&result, request.operation.get_endpoints())
-                && directory.is_required()
-                && !directory.has_keys(to.bank)
-                && !remittance.is_empty()
-            {
-                result = self.refresh_key_directory().await;
-            }
-            let directory = match result {
+            let directory = match self.read_key_directory().await {
                 Ok(directory) => directory,
                 Err(ClientError::Refused(reason)) => return Resolution::Refused(reason),
                 Err(_) => return Resolution::Unknown,

@@ -99,6 +99,7 @@ impl ReferenceSource {
             date,
             deadline: rng.random_bool(0.2).then_some(near_time),
             is_rejection_final: rng.random(),
+            is_payee_omitted: false,
             content_tag: rng.random_bool(0.2).then_some(tag),
         }
     }

@@ -22,6 +22,18 @@ fn create_keyed_terms(generation: u16, byte: u8) -> PaymentTerms {
     }
 }
 
+fn create_envelope(key_bytes: &[u8]) -> Vec<u8> {
+    let readers = Vec::from_iter(key_bytes.iter().map(|&byte| (ReadingKey([byte; 32]), [0; 80])));
+    let header = encode_envelope_header(&readers);
+    Disclosure { header, nonce: [0; 12], key: Default::default() }.encrypt_text(b"rent").unwrap()
+}
+
+fn create_credit(payee: ReplicaId, is_payee_omitted: bool) -> Operation {
+    let (from, to) = (create_account(0, 0), create_account(payee, 0));
+    let terms = PaymentTerms { is_payee_omitted, ..create_keyed_terms(0, 0) };
+    Operation::create_transfer(from, to, 1, "A".parse().ok(), &[]).with_terms(terms)
+}
+
 impl Fixture {
     fn execute_signed(&mut self, key: KeyName, operation: Operation, remittance: &[u8]) -> Outcome {
         (self.height, self.time) = (self.height + 1, self.time + 1);
@@ -87,17 +99,7 @@ impl Fixture {
 
     /// Checks a transfer from bank 0 to `payee`.
     fn check_readers(&self, payee: ReplicaId, key_bytes: &[u8]) -> Result<(), Refusal> {
-        let readers =
-            Vec::from_iter(key_bytes.iter().map(|&byte| (ReadingKey([byte; 32]), [0; 80])));
-        let disclosure = Disclosure {
-            header: encode_envelope_header(&readers),
-            nonce: [0; 12],
-            key: Default::default(),
-        };
-        self.check_operation(
-            create_transfer((0, 0), (payee, 0), 1),
-            &disclosure.encrypt_text(b"rent").unwrap(),
-        )
+        self.check_operation(create_transfer((0, 0), (payee, 0), 1), &create_envelope(key_bytes))
     }
 
     fn check_generation(&self, generation: u16) -> Result<(), Refusal> {
@@ -150,7 +152,15 @@ fn encryption_needs_the_keys_of_every_active_bank_and_then_refuses_plaintext() {
     for readers in [&[1, 3][..], &[2, 2], &[2, 1], &[1, 2, 3]] {
         assert_eq!(fixture.check_readers(1, readers), Err(OutdatedKeys));
     }
-    assert_eq!([3, 99].map(|payee| fixture.check_readers(payee, &[1, 1])), [Ok(()); 2]);
+    let check_omission = |fixture: &Fixture, payee| {
+        fixture.check_operation(create_credit(payee, true), &create_envelope(&[1, 1]))
+    };
+    for payee in [3, 99] {
+        assert_eq!(check_omission(&fixture, payee), Ok(()));
+        let undeclared =
+            fixture.check_operation(create_credit(payee, false), &create_envelope(&[1, 1]));
+        assert_eq!([undeclared, fixture.check_readers(payee, &[1, 1])], [Err(OutdatedKeys); 2]);
+    }
     let reinstatement = ConsortiumAction::SetSuspended { bank: BankId(3), is_suspended: false };
     assert_eq!(
         fixture.run_proposal(reinstatement.clone()),
@@ -159,6 +169,32 @@ fn encryption_needs_the_keys_of_every_active_bank_and_then_refuses_plaintext() {
     assert_eq!(fixture.publish_keys(3, create_keys(4, 1), false), Applied);
     assert_eq!(fixture.run_proposal(reinstatement), Applied);
     assert_eq!(fixture.check_readers(3, &[1, 1]), Err(OutdatedKeys));
+    assert_eq!(check_omission(&fixture, 3), Err(OutdatedKeys));
+}
+
+#[test]
+fn a_payment_that_omits_a_new_bank_settles_only_when_it_is_encrypted_again() {
+    let (mut fixture, envelope) = (Fixture::with_encryption(), create_envelope(&[1, 1]));
+    let outcome = fixture.execute_signed(TERMINAL, create_credit(4, true), &envelope);
+    assert_eq!(outcome, Rejected(Rejection::UnknownAccount));
+    fixture.time += 1;
+    let [outdated, current] = [true, false].map(|is_omitted| {
+        fixture.sign_with_remittance(TERMINAL, create_credit(4, is_omitted), &envelope)
+    });
+    assert_eq!(fixture.ledger.check_encryption(&outdated, false), Ok(()));
+
+    let registration = fixture.cluster.create_bank_registration(4).into();
+    let reference_limits = ReferenceLimits { window_us: DAY, capacity: 1_000 };
+    fixture.run_proposal(ConsortiumAction::AddBank { registration, reference_limits });
+    let opening = BankAction::OpenAccount { account: create_account(4, 0) };
+    fixture.execute_signed(("admin", 4, 0), Operation::Bank(opening.into()), &[]);
+
+    let requests = [&outdated, &current].into_iter();
+    let execution =
+        fixture.ledger.execute_block(fixture.height + 1, fixture.time, requests).unwrap();
+    assert_eq!(execution.refusals, [(outdated.digest, OutdatedKeys)]);
+    let entries = execution.entries.iter().map(|own| (own.id, own.request_digest, own.outcome));
+    assert_eq!(Vec::from_iter(entries), [(outdated.id, current.digest, Settled)]);
 }
 
 #[test]

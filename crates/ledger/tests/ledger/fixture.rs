@@ -29,8 +29,13 @@ pub fn create_payment(amount: u64, reference: &str, terms: PaymentTerms) -> Oper
     add_reference(create_transfer((0, 0), (1, 0), amount), reference, b"").with_terms(terms)
 }
 
-pub const FINAL_TERMS: PaymentTerms =
-    PaymentTerms { date: None, deadline: None, is_rejection_final: true, content_tag: None };
+pub const FINAL_TERMS: PaymentTerms = PaymentTerms {
+    date: None,
+    deadline: None,
+    is_rejection_final: true,
+    is_payee_omitted: false,
+    content_tag: None,
+};
 pub const APPROVER: KeyName = ("approver", 0, 0);
 pub const TERMINAL: KeyName = ("terminal", 0, 0);
 pub const ACCESS: Access =

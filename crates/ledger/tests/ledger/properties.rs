@@ -74,6 +74,7 @@ impl Generator<'_> {
             date: self.sample_item(&[None, None, Some(day), Some(instant), Some(instant)]),
             deadline: self.random.random_bool(0.1).then_some(near_time),
             is_rejection_final: self.random.random_bool(0.4),
+            is_payee_omitted: false,
             content_tag: self.random.random_bool(0.3).then(|| self.sample_tag()),
         }
     }

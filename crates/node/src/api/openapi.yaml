@@ -377,6 +377,7 @@ components:
           properties: {day: {type: string, format: date}, accepted_at: {$ref: "#/components/schemas/Integer"}}
         deadline: {$ref: "#/components/schemas/Integer"}
         is_rejection_final: {const: true}
+        is_payee_omitted: {const: true}
         content_tag:
           type: object
           required: [rule, digest]

@@ -114,6 +114,7 @@ impl GroupHeader {
             date: Some(timing.select_date(&rules.time_zone).with_code(INVALID_DATE)?),
             deadline: timing.deadline,
             is_rejection_final: true,
+            is_payee_omitted: false,
             content_tag: Some(compute_content_tag(header, record)),
         };
         let amount = amount?;

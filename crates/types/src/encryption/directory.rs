@@ -109,10 +109,16 @@ impl KeyDirectory {
             .flatten()
     }
 
-    /// Returns the two banks that read a payment. The payer stands in for a payee without keys,
-    /// such as a bank that does not exist, so that the ledger still gives its verdict.
-    fn get_reading_banks(&self, payer: BankId, payee: BankId) -> [BankId; 2] {
-        [payer, if self.has_keys(payee) { payee } else { payer }]
+    /// Refuses a payment that omits a payee whose bank has keys by now. Without keys, that bank is
+    /// suspended or does not exist, so the payment cannot settle.
+    #[inline]
+    pub fn check_omitted_payee(&self, operation: &Operation) -> Result<(), Refusal> {
+        match operation.get_details() {
+            Some(own) if own.terms.is_payee_omitted && self.has_keys(own.to.bank) => {
+                Err(Refusal::OutdatedKeys)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Returns whether `bank` exists and has published keys.
@@ -120,10 +126,11 @@ impl KeyDirectory {
         self.list_accepted_keys(bank, Micros::MAX).next().is_some()
     }
 
-    /// Lists the readers of a new envelope, unless `payer` has no keys.
+    /// Lists the readers of a new envelope, unless `payer` has no keys. The payer replaces a payee
+    /// without keys, so that the ledger can still give a referenced payment its verdict.
     pub fn list_readers(&self, payer: BankId, payee: BankId) -> Option<Vec<ReadingKey>> {
         let find_key = |bank| Some(self.banks.get(usize::from(bank))?.current?.keys.reading_key);
-        let keys = self.get_reading_banks(payer, payee).map(find_key);
+        let keys = [payer, if self.has_keys(payee) { payee } else { payer }].map(find_key);
         keys.into_iter().chain(self.regulator.current.map(Some)).collect()
     }
 
@@ -140,6 +147,7 @@ impl KeyDirectory {
         if !self.is_required() {
             return Ok(());
         }
+        self.check_omitted_payee(operation)?;
         let mut is_current = true;
         if let Some(tag) = operation.get_content_tag() {
             let generation = tag.rule.get_generation().ok_or(Refusal::Malformed)?;
@@ -151,9 +159,8 @@ impl KeyDirectory {
         if let Some((from, to, _)) = operation.get_endpoints().filter(|_| !remittance.is_empty()) {
             let envelope = Envelope::parse_bytes(remittance).ok_or(Refusal::Malformed)?;
             let mut readers = envelope.list_readers().map(|(key, _)| key);
-            for (bank, key) in
-                self.get_reading_banks(from.bank, to.bank).into_iter().zip(&mut readers)
-            {
+            let payee = if operation.get_terms().is_payee_omitted { from.bank } else { to.bank };
+            for (bank, key) in [from.bank, payee].into_iter().zip(&mut readers) {
                 is_current &=
                     self.list_accepted_keys(bank, time).any(|own| own.keys.reading_key == key);
             }

@@ -24,7 +24,7 @@ const INSTANT_DATE: u8 = 2 << 2;
 const HAS_DEADLINE: u8 = 1 << 4;
 const IS_REJECTION_FINAL: u8 = 1 << 5;
 const HAS_CONTENT_TAG: u8 = 1 << 6;
-const UNUSED_FLAG: u8 = 1 << 7;
+const IS_PAYEE_OMITTED: u8 = 1 << 7;
 
 const DIGIT_COUNT: usize = 32;
 const UUID_LENGTH: usize = 36;
@@ -77,7 +77,7 @@ pub(super) fn append_details(
         bytes.extend_from_slice(reference.as_str().as_bytes());
         TEXT_REFERENCE
     };
-    let PaymentTerms { date, deadline, is_rejection_final, content_tag } = *terms;
+    let PaymentTerms { date, deadline, is_rejection_final, is_payee_omitted, content_tag } = *terms;
     match date {
         None => {}
         Some(PaymentDate::Day(day)) => {
@@ -97,6 +97,7 @@ pub(super) fn append_details(
         flags |= HAS_CONTENT_TAG;
         encode_into(bytes, &tag);
     }
+    flags |= if is_payee_omitted { IS_PAYEE_OMITTED } else { 0 };
     bytes[flags_offset] = flags | if is_rejection_final { IS_REJECTION_FINAL } else { 0 };
 }
 
@@ -106,7 +107,7 @@ pub(super) fn parse_details(
     created_at: Micros,
 ) -> Result<(Reference, PaymentTerms), DecodeError> {
     let flags = u8::deserialize(rest)?;
-    if flags & UNUSED_FLAG != 0 || flags & DATE_MASK == DATE_MASK {
+    if flags & DATE_MASK == DATE_MASK {
         return Err(DecodeError(format!("flags {flags} are invalid in a payment's details")));
     }
     let mut buffer = [0; UUID_LENGTH];
@@ -126,6 +127,7 @@ pub(super) fn parse_details(
         },
         deadline: (flags & HAS_DEADLINE != 0).then(|| parse_time(rest, created_at)).transpose()?,
         is_rejection_final: flags & IS_REJECTION_FINAL != 0,
+        is_payee_omitted: flags & IS_PAYEE_OMITTED != 0,
         content_tag: (flags & HAS_CONTENT_TAG != 0)
             .then(|| BorshDeserialize::deserialize(rest))
             .transpose()?,

@@ -35,18 +35,7 @@ pub enum PaymentDate {
 
 /// The default terms are those of an undated payment, whose reference is held for the standard
 /// lifetime from its settlement.
-#[derive(
-    Debug,
-    Clone,
-    Copy,
-    Default,
-    PartialEq,
-    Eq,
-    BorshSerialize,
-    BorshDeserialize,
-    Serialize,
-    Deserialize,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct PaymentTerms {
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -57,8 +46,30 @@ pub struct PaymentTerms {
     /// Records a rejection like a settlement, so that every retry gets it too.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub is_rejection_final: bool,
+    /// The payee's bank had no keys, so the remittance is not encrypted to it. The client sets this,
+    /// and the ledger refuses the payment once that bank has keys.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_payee_omitted: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub content_tag: Option<ContentTag>,
+}
+
+impl BorshSerialize for PaymentTerms {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let flags = u8::from(self.is_rejection_final) | u8::from(self.is_payee_omitted) << 1;
+        BorshSerialize::serialize(&(self.date, self.deadline, flags, self.content_tag), writer)
+    }
+}
+
+impl BorshDeserialize for PaymentTerms {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (date, deadline, flags, content_tag) = <(_, _, u8, _)>::deserialize_reader(reader)?;
+        if flags > 3 {
+            return Err(io::Error::other(format!("the terms have flags {flags}, expected 0 to 3")));
+        }
+        let (is_rejection_final, is_payee_omitted) = (flags & 1 != 0, flags & 2 != 0);
+        Ok(Self { date, deadline, is_rejection_final, is_payee_omitted, content_tag })
+    }
 }
 
 impl PaymentTerms {
