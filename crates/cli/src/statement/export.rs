@@ -3,8 +3,9 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use borsh::BorshSerialize;
 use serde::{Deserialize, Serialize};
-use wulan_client::{ClientError, ExportProgress};
+use wulan_client::{ClientError, ExportProgress, RemittanceKeys};
 use wulan_types::{
     CertifiedCurrency, Digest, PageScope, Period, Posting, Refusal, StatementCertificate,
     hash_value,
@@ -44,6 +45,11 @@ impl ExportState {
             _ => Ok(false),
         }
     }
+}
+
+/// Rows that an earlier run could not decrypt must be written again, so the reading keys count too.
+fn compute_arguments_digest(options: &impl BorshSerialize, keys: &RemittanceKeys) -> Digest {
+    hash_value("export", &(options, keys.list_reading_keys()))
 }
 
 struct Export<'a> {
@@ -94,10 +100,10 @@ impl Export<'_> {
         // An unusable --output fails before the replicas do any work.
         let mut writer = StatementWriter::new(arguments, printer)?;
         let account_map = arguments.account_map.as_ref().map(std::fs::read).transpose()?;
-        let reading_keys = terminal.client.get_remittance_keys().list_reading_keys();
         let date = arguments.date.map(|date| date.to_string());
-        let options = (with_remittances, date, account_map, reading_keys);
-        let digest = hash_value("export", &(terminal.cluster.get_id(), scope, period, options));
+        let options =
+            (terminal.cluster.get_id(), scope, period, with_remittances, date, account_map);
+        let digest = compute_arguments_digest(&options, terminal.client.get_remittance_keys());
         let state = match &mut writer.output {
             Output::File(file) => {
                 file.resume_writing(|own: &ExportState| own.arguments_digest == digest)?
@@ -170,4 +176,26 @@ pub async fn export_statement(
         };
         Ok(RequestResult::from_error(None, error).print_with_advice(advice, printer))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_client::Secret;
+
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_is_unusable_after_a_reading_key_is_added() {
+        let secrets = [1, 2].map(|byte| Secret([byte; 32]));
+        let compute_digest = |reading_key_count: usize, tag_key_count: usize| {
+            let keys = RemittanceKeys::from_secrets(
+                &secrets[..reading_key_count],
+                &secrets[..tag_key_count],
+            );
+            compute_arguments_digest(&(), &keys)
+        };
+        assert_ne!(compute_digest(0, 0), compute_digest(1, 0));
+        assert_ne!(compute_digest(1, 0), compute_digest(2, 0));
+        assert_eq!(compute_digest(1, 0), compute_digest(1, 1));
+    }
 }
