@@ -5,24 +5,25 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use serde_json::json;
-use wulan_client::Cluster;
 use wulan_types::{
-    AccountId, ApprovedEnrolment, BankAction, BankId, DAY, Ed25519, Enrolment, Genesis, KeyRole,
-    MemberChange, Micros, Operation, PermissionUpdate, Permissions, PublicKey, SignatureScheme,
+    AccountId, ApprovedEnrolment, BankAction, BankId, DAY, Ed25519, Enrolment, Genesis, Micros,
+    Operation, PermissionUpdate, Permissions, PublicKey, SignatureScheme,
 };
 
+use crate::admin_key::{resolve_admin_key, submit_admin_operation};
 use crate::files::{GenesisFile, read_key_file};
 use crate::liquidity::AlertArguments;
-use crate::members::{AddressArguments, wait_for_change, warn_of_shared_addresses};
+use crate::members::AddressArguments;
 use crate::output::{Exit, Printer};
-use crate::proposals::{
-    ApproveArguments, ConfirmArguments, ProposeCommand, SubmitArguments, run_approve, run_confirm,
-    run_propose, run_submit,
+use crate::parsers::{parse_account_range, parse_amount};
+use crate::proposals::approval::{
+    ApproveArguments, ConfirmArguments, SubmitArguments, run_approve, run_confirm, run_submit,
 };
+use crate::proposals::arguments::ProposeCommand;
+use crate::proposals::propose::run_propose;
 use crate::reservations::AcceptanceArguments;
 use crate::tables::{ListArguments, run_list};
-use crate::terminal::{SubmissionArguments, Terminal, check_bank};
-use crate::transfer::parse_amount;
+use crate::terminal::{SubmissionArguments, check_bank};
 
 const APPROVAL_VALIDITY: Micros = 7 * DAY;
 
@@ -155,13 +156,6 @@ fn check_enrolment_text(text: &str) -> Result<String> {
     Ok(text.into())
 }
 
-pub fn parse_account_range(text: &str) -> Result<(AccountId, AccountId)> {
-    let (first, last) = text.split_once("..").unwrap_or((text, text));
-    let (first, last) = (first.parse()?, last.parse()?);
-    ensure!(first <= last, "account {first} comes after {last}");
-    Ok((first, last))
-}
-
 impl LimitArguments {
     fn create_update(&self) -> PermissionUpdate {
         PermissionUpdate {
@@ -283,59 +277,4 @@ fn check_enrolment(
         genesis.name
     );
     Ok(())
-}
-
-pub async fn submit_admin_operation(
-    submission: &SubmissionArguments,
-    terminal: &Terminal,
-    operation: Operation,
-    printer: Printer,
-) -> Result<Exit> {
-    let bank = resolve_admin_key(terminal, terminal.public_key).await?;
-    if let Operation::Bank(action) = &operation
-        && let BankAction::SetAddresses(addresses) = &**action
-    {
-        warn_of_shared_addresses(&terminal.cluster.get_key_history(), bank, addresses, printer);
-    }
-    let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
-    if exit == Exit::Success {
-        return Ok(wait_for_change(terminal, &submission.terminal, bank, &operation, printer).await);
-    }
-    Ok(exit)
-}
-
-/// Like [`find_admin_bank`], but first asks the cluster about a key that is not known.
-pub async fn resolve_admin_key(terminal: &Terminal, key: PublicKey) -> Result<BankId> {
-    if terminal.cluster.find_bank(&key).is_none() {
-        _ = tokio::join!(
-            terminal.client.refresh_key_history(),
-            terminal.client.read_participants()
-        );
-    }
-    find_admin_bank(&terminal.cluster, key)
-}
-
-pub fn find_admin_bank(cluster: &Cluster, key: PublicKey) -> Result<BankId> {
-    let member = cluster.get_key_history().find_member(KeyRole::Admin, &key);
-    let committee = cluster.get_committee();
-    let other_bank = cluster
-        .get_participants()
-        .find_admin(&key)
-        .filter(|&bank| committee.find_replica(bank).is_none());
-    member.map(|id| committee.get_bank(id)).or(other_bank).with_context(|| {
-        format!(
-            "key {key} is not the admin key of any bank in cluster {:?}; `wulan members` fetches and lists the current keys",
-            cluster.get_genesis().name
-        )
-    })
-}
-
-/// Returns the bank whose admin key `key` has been at any time.
-pub fn find_former_admin_bank(cluster: &Cluster, key: PublicKey) -> Option<BankId> {
-    let history = cluster.get_key_history();
-    let first_keys =
-        BankId::enumerate_rows(cluster.get_genesis().members.iter().map(|member| member.admin_key));
-    let later_keys = (history.get_changes().iter().flat_map(|certified| &certified.change.members))
-        .map(|MemberChange::Update { bank, identity, .. }| (*bank, identity.admin_key));
-    first_keys.chain(later_keys).find_map(|(bank, admin_key)| (admin_key == key).then_some(bank))
 }

@@ -53,14 +53,6 @@ impl AgentUpdateArguments {
     }
 }
 
-pub fn describe_updates(updates: &[AgentUpdate]) -> String {
-    let descriptions = updates.iter().map(|AgentUpdate { agent, account }| match account {
-        Some(account) => format!("map agent {:?} to account {account}", agent.to_string()),
-        None => format!("remove agent {:?}", agent.to_string()),
-    });
-    Vec::from_iter(descriptions).join(", ")
-}
-
 pub async fn run_agents(arguments: TerminalArguments, printer: Printer) -> Result<Exit> {
     let directory = match arguments.create_terminal(None)?.client.read_agent_directory().await {
         Ok(directory) => directory,

@@ -1,13 +1,12 @@
 //! Operations and proposals as text.
 
 use wulan_types::{
-    BankAction, ConsortiumAction, Enrolment, Entry, FundingDirection, FundingOrder, LedgerEvent,
-    Operation, Outcome, PaymentDate, PaymentTerms, PermissionUpdate, Permissions, RecallKind,
-    ReferencedTransfer, Remittance, RowKind, SettlementAgent,
+    AcceptanceRule, AgentUpdate, Alert, AlertRule, BankAction, ConsortiumAction, Currency,
+    Enrolment, Entry, FundingDirection, FundingOrder, KeyReplacement, LedgerEvent, LiquidityReport,
+    Micros, Operation, Outcome, PageScope, PaymentDate, PaymentTerms, PermissionUpdate,
+    Permissions, RecallKind, ReferencedTransfer, Remittance, RowKind, SettlementAgent,
 };
 
-use crate::currency::describe_currency;
-use crate::liquidity::{describe_alert, describe_report, describe_rules, describe_scope};
 use crate::output::format_time;
 
 /// Escapes the payer's text, so that it cannot control the terminal or imitate another line.
@@ -121,7 +120,7 @@ pub fn describe_operation(operation: &Operation) -> String {
                 keys.tag_key_digest,
                 describe_revocation(revokes_previous)
             ),
-            BankAction::SetAcceptance(rule) => crate::reservations::describe_acceptance_rule(rule),
+            BankAction::SetAcceptance(rule) => crate::descriptions::describe_acceptance_rule(rule),
             BankAction::SetAlertRules(ref rules) => {
                 format!("set the alerts to: {}", describe_rules(rules))
             }
@@ -217,7 +216,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::SetApprover { bank, approver } => {
             format!("let key {approver} approve the enrolments of bank {bank}")
         }
-        ConsortiumAction::UpdateAgents(updates) => crate::agents::describe_updates(updates),
+        ConsortiumAction::UpdateAgents(updates) => crate::descriptions::describe_updates(updates),
         ConsortiumAction::SetCalendar(calendar) => {
             crate::calendar::describe_calendar(calendar.as_ref())
         }
@@ -250,7 +249,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         ConsortiumAction::SetCurrency(currency) => {
             format!("set the currency permanently to {}", describe_currency(*currency))
         }
-        ConsortiumAction::ReplaceKeys(keys) => crate::members::describe_replacement(keys),
+        ConsortiumAction::ReplaceKeys(keys) => crate::descriptions::describe_replacement(keys),
         ConsortiumAction::SetSuspended { bank, is_suspended: true } => {
             format!("suspend bank {bank}")
         }
@@ -275,4 +274,107 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             format!("set the protocol rules to pinned {pinned}, barred [{}]", barred.join(", "))
         }
     }
+}
+
+/// Formats `minor_units` as `EUR 12.50`, or as `1250` without a currency.
+pub fn describe_amount(minor_units: impl Into<i128>, currency: Option<Currency>) -> String {
+    match currency {
+        Some(currency) => {
+            format!("{} {}", currency.get_code(), currency.format_amount(minor_units))
+        }
+        None => minor_units.into().to_string(),
+    }
+}
+
+pub fn describe_currency(currency: Currency) -> String {
+    format!("{currency}, so 1250 minor units are {}", describe_amount(1250, Some(currency)))
+}
+
+pub(crate) fn describe_rule(rule: &AlertRule) -> String {
+    match rule {
+        AlertRule::Floor { account, amount } => format!("{account} is below {amount}"),
+        AlertRule::Ceiling { account, amount } => format!("{account} is above {amount}"),
+        AlertRule::CapUsage { percent } => format!("{percent}% of the debit cap is used"),
+    }
+}
+
+pub fn describe_rules(rules: &[AlertRule]) -> String {
+    if rules.is_empty() {
+        return "none".into();
+    }
+    Vec::from_iter(rules.iter().map(describe_rule)).join("; ")
+}
+
+pub fn describe_alert(Alert { rule, is_raised, value, .. }: &Alert) -> String {
+    let state = if *is_raised { "raised" } else { "cleared" };
+    format!("alert {state} at {value}: {}", describe_rule(rule))
+}
+
+pub fn describe_scope(scope: PageScope) -> String {
+    match scope {
+        PageScope::Account(account) => format!("account {account}"),
+        PageScope::Bank(bank) => format!("bank {bank}"),
+    }
+}
+
+pub fn describe_report(report: &LiquidityReport, currency: Option<Currency>) -> String {
+    let describe_limit = |amount: Option<u64>| {
+        amount.map_or("unlimited".into(), |own| describe_amount(own, currency))
+    };
+    let mut rows = vec![
+        ("balance", describe_amount(report.balance, currency)),
+        ("reserved", describe_amount(report.reserved, currency)),
+        ("available", describe_amount(report.available, currency)),
+    ];
+    if let Some(bank) = &report.bank {
+        rows.extend([
+            ("reservations", bank.reservation_count.to_string()),
+            ("net position", describe_amount(bank.net_position, currency)),
+            ("debit cap", describe_limit(bank.debit_cap)),
+            ("headroom", describe_limit(bank.headroom)),
+            ("alerts", describe_rules(&bank.raised_alerts)),
+        ]);
+    }
+    let close = report
+        .date
+        .zip(report.closes_at)
+        .map(|(date, time)| format!(", dated {date}, closes at {}", format_time(time)));
+    rows.push(("business day", format!("{}{}", report.day, close.unwrap_or_default())));
+    let lines = rows.into_iter().map(|(name, value)| format!("\n  {name:<13} {value}"));
+    format!("liquidity of {}{}", describe_scope(report.scope), String::from_iter(lines))
+}
+
+pub fn describe_acceptance_rule(rule: Option<AcceptanceRule>) -> String {
+    let Some(AcceptanceRule { first_account, last_account, timeout_us }) = rule else {
+        return "let all credits settle without acceptance".into();
+    };
+    let accounts = match (first_account, last_account) {
+        (0, u32::MAX) => "all accounts".into(),
+        _ => format!("account numbers {first_account} to {last_account}"),
+    };
+    format!("require acceptance of credits to {accounts} within {} s", timeout_us as f64 / 1e6)
+}
+
+pub fn describe_updates(updates: &[AgentUpdate]) -> String {
+    let descriptions = updates.iter().map(|AgentUpdate { agent, account }| match account {
+        Some(account) => format!("map agent {:?} to account {account}", agent.to_string()),
+        None => format!("remove agent {:?}", agent.to_string()),
+    });
+    Vec::from_iter(descriptions).join(", ")
+}
+
+pub fn describe_replacement(replacement: &KeyReplacement) -> String {
+    let keys: Vec<_> =
+        replacement.list_keys().map(|(role, new)| format!("{role} key {}", new.key)).collect();
+    let terminals = match replacement.admin.map(|admin| admin.revoke_terminals_from) {
+        None => String::new(),
+        Some(Micros::MAX) => ", and keep all its terminals".into(),
+        Some(0) => ", and revoke all its terminals".into(),
+        Some(1) => ", and revoke its terminals enrolled after the genesis".into(),
+        Some(time) => format!(
+            ", and revoke its terminals enrolled since {} or at an unrecorded time",
+            format_time(time)
+        ),
+    };
+    format!("give bank {} the new {}{terminals}", replacement.bank, keys.join(", "))
 }

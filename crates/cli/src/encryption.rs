@@ -13,26 +13,6 @@ use crate::output::{Exit, Printer};
 use crate::receipts::{read_proof_file, verify_receipt};
 
 #[derive(Args)]
-pub struct KeyFileArguments {
-    /// The keys that decrypt remittances [default: reading.key beside --key]
-    #[arg(long, env = "WULAN_READING_KEY", value_name = "FILE")]
-    reading_key: Option<PathBuf>,
-    /// The keys that identify retries of encrypted payments [default: tag.key beside --key]
-    #[arg(long, env = "WULAN_TAG_KEY", value_name = "FILE")]
-    tag_key: Option<PathBuf>,
-}
-
-impl KeyFileArguments {
-    pub fn read_keys(&self, signing_key_path: &Path) -> Result<RemittanceKeys> {
-        Ok(RemittanceKeys::read_files(
-            self.reading_key.as_deref(),
-            self.tag_key.as_deref(),
-            signing_key_path.parent(),
-        )?)
-    }
-}
-
-#[derive(Args)]
 pub struct DiscloseArguments {
     /// A receipt with an encrypted remittance, as the HTTP API returns it
     #[arg(value_name = "RECEIPT_FILE")]

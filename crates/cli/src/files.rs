@@ -7,10 +7,12 @@ use anyhow::{Context, Result};
 use clap::Args;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use wulan_client::{ChangeFile, Cluster};
+use wulan_client::{ChangeFile, Cluster, RemittanceKeys};
 use wulan_node::{read_genesis_file, read_private_file, write_new_file};
 use wulan_pkcs11::TokenKey;
-use wulan_types::{ClientSigner, Ed25519, Genesis, PublicKey, SignatureScheme};
+use wulan_types::{
+    BankRegistration, ClientSigner, Ed25519, Genesis, NodeRegistration, PublicKey, SignatureScheme,
+};
 
 #[derive(Args)]
 pub struct GenesisFile {
@@ -85,4 +87,32 @@ pub fn replace_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
         anyhow::Ok(file.persist(path).map(drop)?)
     };
     replace_file().with_context(|| format!("cannot write {}", path.display()))
+}
+
+#[derive(Args)]
+pub struct KeyFileArguments {
+    /// The keys that decrypt remittances [default: reading.key beside --key]
+    #[arg(long, env = "WULAN_READING_KEY", value_name = "FILE")]
+    reading_key: Option<PathBuf>,
+    /// The keys that identify retries of encrypted payments [default: tag.key beside --key]
+    #[arg(long, env = "WULAN_TAG_KEY", value_name = "FILE")]
+    tag_key: Option<PathBuf>,
+}
+
+impl KeyFileArguments {
+    pub fn read_keys(&self, signing_key_path: &Path) -> Result<RemittanceKeys> {
+        Ok(RemittanceKeys::read_files(
+            self.reading_key.as_deref(),
+            self.tag_key.as_deref(),
+            signing_key_path.parent(),
+        )?)
+    }
+}
+
+pub fn read_node_file(path: &Path) -> Result<NodeRegistration> {
+    read_json_file(path, "the node.json of `wulan register node`")
+}
+
+pub fn read_bank_file(path: &Path) -> Result<BankRegistration> {
+    read_json_file(path, "the bank.json of `wulan register bank`")
 }

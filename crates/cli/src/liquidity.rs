@@ -4,17 +4,17 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use serde_json::json;
 use wulan_types::{
-    AccountId, Alert, AlertRule, Currency, FundingDirection, FundingOrder, LiquidityReport,
-    MAX_ALERT_RULES, Operation, PageScope, Reference,
+    AccountId, AlertRule, FundingDirection, FundingOrder, MAX_ALERT_RULES, Operation, PageScope,
+    Reference,
 };
 
-use crate::currency::describe_amount;
+use crate::descriptions::{describe_report, describe_rule};
 use crate::files::write_json_file;
-use crate::output::{Exit, Printer, format_time};
+use crate::output::{Exit, Printer};
+use crate::parsers::parse_amount;
 use crate::receipts::RequestResult;
 use crate::statement::parse_scope;
 use crate::terminal::SubmissionArguments;
-use crate::transfer::parse_amount;
 
 #[derive(Args)]
 pub struct LiquidityArguments {
@@ -87,60 +87,6 @@ impl AlertArguments {
         }
         Ok(rules)
     }
-}
-
-fn describe_rule(rule: &AlertRule) -> String {
-    match rule {
-        AlertRule::Floor { account, amount } => format!("{account} is below {amount}"),
-        AlertRule::Ceiling { account, amount } => format!("{account} is above {amount}"),
-        AlertRule::CapUsage { percent } => format!("{percent}% of the debit cap is used"),
-    }
-}
-
-pub fn describe_rules(rules: &[AlertRule]) -> String {
-    if rules.is_empty() {
-        return "none".into();
-    }
-    Vec::from_iter(rules.iter().map(describe_rule)).join("; ")
-}
-
-pub fn describe_alert(Alert { rule, is_raised, value, .. }: &Alert) -> String {
-    let state = if *is_raised { "raised" } else { "cleared" };
-    format!("alert {state} at {value}: {}", describe_rule(rule))
-}
-
-pub fn describe_scope(scope: PageScope) -> String {
-    match scope {
-        PageScope::Account(account) => format!("account {account}"),
-        PageScope::Bank(bank) => format!("bank {bank}"),
-    }
-}
-
-pub fn describe_report(report: &LiquidityReport, currency: Option<Currency>) -> String {
-    let describe_limit = |amount: Option<u64>| {
-        amount.map_or("unlimited".into(), |own| describe_amount(own, currency))
-    };
-    let mut rows = vec![
-        ("balance", describe_amount(report.balance, currency)),
-        ("reserved", describe_amount(report.reserved, currency)),
-        ("available", describe_amount(report.available, currency)),
-    ];
-    if let Some(bank) = &report.bank {
-        rows.extend([
-            ("reservations", bank.reservation_count.to_string()),
-            ("net position", describe_amount(bank.net_position, currency)),
-            ("debit cap", describe_limit(bank.debit_cap)),
-            ("headroom", describe_limit(bank.headroom)),
-            ("alerts", describe_rules(&bank.raised_alerts)),
-        ]);
-    }
-    let close = report
-        .date
-        .zip(report.closes_at)
-        .map(|(date, time)| format!(", dated {date}, closes at {}", format_time(time)));
-    rows.push(("business day", format!("{}{}", report.day, close.unwrap_or_default())));
-    let lines = rows.into_iter().map(|(name, value)| format!("\n  {name:<13} {value}"));
-    format!("liquidity of {}{}", describe_scope(report.scope), String::from_iter(lines))
 }
 
 pub async fn run_liquidity(arguments: LiquidityArguments, printer: Printer) -> Result<Exit> {

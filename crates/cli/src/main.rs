@@ -1,6 +1,7 @@
 //! The `wulan` command.
 
 mod admin;
+mod admin_key;
 mod agents;
 mod archive;
 mod audit;
@@ -14,6 +15,7 @@ mod gateway;
 mod liquidity;
 mod members;
 mod output;
+mod parsers;
 mod participants;
 mod payment_file;
 mod positions;

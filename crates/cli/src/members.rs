@@ -150,22 +150,6 @@ pub fn check_replacement(replacement: &KeyReplacement, cluster: &Cluster) -> Res
     Ok(())
 }
 
-pub fn describe_replacement(replacement: &KeyReplacement) -> String {
-    let keys: Vec<_> =
-        replacement.list_keys().map(|(role, new)| format!("{role} key {}", new.key)).collect();
-    let terminals = match replacement.admin.map(|admin| admin.revoke_terminals_from) {
-        None => String::new(),
-        Some(Micros::MAX) => ", and keep all its terminals".into(),
-        Some(0) => ", and revoke all its terminals".into(),
-        Some(1) => ", and revoke its terminals enrolled after the genesis".into(),
-        Some(time) => format!(
-            ", and revoke its terminals enrolled since {} or at an unrecorded time",
-            format_time(time)
-        ),
-    };
-    format!("give bank {} the new {}{terminals}", replacement.bank, keys.join(", "))
-}
-
 #[derive(Args)]
 pub struct AddressArguments {
     /// Where other replicas reach the bank's replica

@@ -13,7 +13,7 @@ use wulan_types::{
 
 use crate::HomeArguments;
 use crate::encryption::create_encryption_keys;
-use crate::files::{GenesisFile, read_json_file, read_key_file, write_json_file};
+use crate::files::{GenesisFile, read_key_file, write_json_file};
 use crate::members::AddressArguments;
 use crate::output::{Exit, Printer};
 use crate::setup::{ADMIN_KEY_FILE, REPLICA_KEY_FILE, render_config};
@@ -128,14 +128,6 @@ fn register_node(arguments: NodeArguments, printer: Printer) -> Result<Exit> {
     );
     printer.print_result(&registration, &text);
     Ok(Exit::Success)
-}
-
-pub fn read_node_file(path: &Path) -> Result<NodeRegistration> {
-    read_json_file(path, "the node.json of `wulan register node`")
-}
-
-pub fn read_bank_file(path: &Path) -> Result<BankRegistration> {
-    read_json_file(path, "the bank.json of `wulan register bank`")
 }
 
 fn check_bank_is_new(cluster: &Cluster, bank: BankId, name: &str) -> Result<()> {

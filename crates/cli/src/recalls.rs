@@ -5,9 +5,9 @@ use clap::Args;
 use wulan_types::{AccountId, Operation, RecallKind, Reference};
 
 use crate::output::{Exit, Printer};
+use crate::parsers::parse_amount;
 use crate::references::TermArguments;
 use crate::terminal::SubmissionArguments;
-use crate::transfer::parse_amount;
 
 #[derive(Args)]
 pub struct RecallArguments {

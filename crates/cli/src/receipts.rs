@@ -12,8 +12,7 @@ use wulan_types::{
     Refusal, Rejection, Remittance, RequestId, ReturnLink, ReturnReason, Signed, Threshold,
 };
 
-use crate::currency::describe_amount;
-use crate::descriptions::{describe_operation, describe_remittance};
+use crate::descriptions::{describe_amount, describe_operation, describe_remittance};
 use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time};
 

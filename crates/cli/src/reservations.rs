@@ -8,8 +8,8 @@ use wulan_types::{
     MAX_ACCEPTANCE_TIMEOUT, Outcome, Refusal, ReservationAnswer, ReturnReason, SECOND,
 };
 
-use crate::admin::parse_account_range;
 use crate::output::{Exit, Printer};
+use crate::parsers::parse_account_range;
 use crate::receipts::RequestResult;
 use crate::terminal::SubmissionArguments;
 
@@ -53,17 +53,6 @@ impl AcceptanceArguments {
         let timeout_us = self.within * SECOND;
         Ok((!self.remove).then_some(AcceptanceRule { first_account, last_account, timeout_us }))
     }
-}
-
-pub fn describe_acceptance_rule(rule: Option<AcceptanceRule>) -> String {
-    let Some(AcceptanceRule { first_account, last_account, timeout_us }) = rule else {
-        return "let all credits settle without acceptance".into();
-    };
-    let accounts = match (first_account, last_account) {
-        (0, u32::MAX) => "all accounts".into(),
-        _ => format!("account numbers {first_account} to {last_account}"),
-    };
-    format!("require acceptance of credits to {accounts} within {} s", timeout_us as f64 / 1e6)
 }
 
 /// Prints the payment's result. It succeeds if that is the one which the answer asks for.

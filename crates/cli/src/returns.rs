@@ -9,9 +9,9 @@ use wulan_types::{EntryPosition, Receipt, Reference, Refusal, ReturnOrder, Retur
 
 use crate::files::read_json_file;
 use crate::output::{Exit, Printer};
+use crate::parsers::parse_amount;
 use crate::references::TermArguments;
 use crate::terminal::SubmissionArguments;
-use crate::transfer::parse_amount;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("credit").required(true)))]

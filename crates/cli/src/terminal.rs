@@ -9,10 +9,8 @@ use clap::Args;
 use wulan_client::{Client, ClientOptions, Cluster, Settlement};
 use wulan_types::{BankId, Genesis, Operation, PublicKey, ReplicaId};
 
-use crate::encryption::KeyFileArguments;
-use crate::files::{GenesisFile, read_key_file, write_json_file};
+use crate::files::{GenesisFile, KeyFileArguments, read_key_file, read_node_file, write_json_file};
 use crate::output::{Exit, Printer};
-use crate::participants::read_node_file;
 use crate::receipts::{RequestResult, Status};
 
 const CURRENCY_TIMEOUT: Duration = Duration::from_secs(2);

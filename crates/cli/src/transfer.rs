@@ -5,6 +5,7 @@ use clap::Args;
 use wulan_types::{AccountId, Operation, Reference};
 
 use crate::output::{Exit, Printer};
+use crate::parsers::parse_amount;
 use crate::payment_file::{FileArguments, run_file_transfer};
 use crate::references::TermArguments;
 use crate::run_async;
@@ -42,13 +43,6 @@ pub struct BalanceArguments {
     account: AccountId,
     #[command(flatten)]
     submission: SubmissionArguments,
-}
-
-/// Accepts digits only, because "12.50" or "1,000" could mean several amounts.
-pub fn parse_amount(text: &str) -> Result<u64> {
-    text.parse().ok().with_context(|| {
-        format!("expected a whole number of minor units up to {}, such as 1250 for 12.50", u64::MAX)
-    })
 }
 
 pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {

@@ -14,26 +14,23 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_storage::history::HistoryReader;
 use wulan_types::{
-    BlockHeader, Cut, Digest, Height, IntervalLimit, Keyring, Micros, Recipients, ReplicaId,
-    SECOND, Signable,
+    BlockHeader, Cut, Height, IntervalLimit, Micros, Recipients, ReplicaId, SECOND, Signable,
 };
 
+use crate::PeerMessage;
 use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
 use crate::context::Context;
 use crate::epochs::Epochs;
 use crate::job::Task;
-use crate::replica::PEER_DEMAND_INTERVAL;
+use crate::peers::PEER_DEMAND_INTERVAL;
+use crate::signature_request::SignatureRequest;
 use crate::transfer::HeaderChain;
-use crate::{HeightSignature, PeerMessage};
 
 /// The most blocks in one `HandoverBlocks` message.
 const PAGE_BLOCK_COUNT: usize = 16;
 /// How long certification stalls before an `UncertifiedHeaders` message, and between two of them.
 const SIGNATURE_REQUEST_INTERVAL: Micros = SECOND;
-/// The most signatures in answer to one such message.
-const MAX_SIGNATURE_COUNT: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct HandoverFetch {
@@ -154,39 +151,5 @@ pub(crate) fn handle_signature_request(
         let change_digest = change_header.compute_digest(&keyring.committee.cluster_id);
         let request = SignatureRequest { keyring, change_digest, snapshot_height, headers };
         context.run_task(Task::SignHeaders(peer, request.into()));
-    }
-}
-
-/// A peer's unverified `headers`, in descending order, with the own keys of their committee.
-pub(crate) struct SignatureRequest {
-    keyring: Keyring,
-    change_digest: Digest,
-    snapshot_height: Height,
-    headers: Vec<BlockHeader>,
-}
-
-impl SignatureRequest {
-    /// Signs the lowest headers, if all descend from the key change or from a stored block. It signs
-    /// none if `store` has the lowest block, whose certificate the peer can download.
-    pub fn sign_headers(&self, store: &dyn HistoryReader) -> Option<Vec<HeightSignature>> {
-        let (highest, lowest) = (self.headers.first()?, self.headers.last()?);
-        let get_digest =
-            |header: &BlockHeader| header.compute_digest(&self.keyring.committee.cluster_id);
-        let has_stored_child = || {
-            let child = store.read_block(highest.height + 1);
-            child.is_ok_and(|(block, _)| block.header.parent == get_digest(highest))
-        };
-        let is_proven = self.headers.windows(2).all(|pair| pair[0].parent == get_digest(&pair[1]))
-            && (get_digest(highest) == self.change_digest || has_stored_child());
-        if !is_proven || store.read_block(lowest.height).is_ok() {
-            return None;
-        }
-        let skipped =
-            self.headers.iter().rev().filter(|header| header.height <= self.snapshot_height);
-        let signatures = skipped.take(MAX_SIGNATURE_COUNT).map(|header| {
-            let (height, digest) = (header.height, get_digest(header));
-            HeightSignature { height, digest, signature: self.keyring.signer.sign_digest(&digest) }
-        });
-        Some(signatures.collect())
     }
 }

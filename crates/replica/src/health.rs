@@ -11,13 +11,11 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::idle::IdleDetector;
 use crate::ledger_time::MAX_CLOCK_STEP;
-use crate::path_probe::has_lost_probes;
+use crate::path_probe::{has_lost_probes, is_unresponsive};
 use crate::{MemberHealth, Problem, Progress, ReplicaState};
 
 /// Blocks, and every lane, normally advance ten times a second.
 const STALL_TIMEOUT: Micros = 3 * SECOND;
-/// A live peer sends every 50 ms, and an idle one every 600 ms.
-const MAX_SILENCE: Micros = 2 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;
 
@@ -289,13 +287,6 @@ fn list_faulty_members(health: &[MemberHealth]) -> ReplicaSet {
 
 fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> Option<T> {
     conditions.into_iter().find_map(|(is_met, value)| is_met.then_some(value))
-}
-
-pub(crate) fn is_unresponsive(context: &Context, now: Micros, id: ReplicaId) -> bool {
-    let link = context.environment.links.get(usize::from(id));
-    id != context.keyring.own_id
-        && (!link.is_some_and(|link| link.is_connected)
-            || now.saturating_sub(context.peers.get_peer(id).heard_at) > MAX_SILENCE)
 }
 
 /// Returns each member's clock minus the median clock, or `None` if the member is unresponsive.

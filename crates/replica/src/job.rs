@@ -16,10 +16,10 @@ use wulan_types::{
 };
 
 use crate::executor::Executor;
-use crate::handover::SignatureRequest;
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
 use crate::queries::{IncompleteAnswer, Read};
+use crate::signature_request::SignatureRequest;
 use crate::snapshot_chunks::{
     LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
 };

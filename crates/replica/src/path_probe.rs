@@ -4,7 +4,6 @@ use wulan_types::{IntervalLimit, Micros, Recipients, ReplicaId, ReplicaSet, SECO
 
 use crate::PeerMessage;
 use crate::context::Context;
-use crate::health::is_unresponsive;
 
 const PROBE_INTERVAL: Micros = 10 * SECOND;
 const PROBE_TIMEOUT: Micros = 35 * SECOND;
@@ -44,4 +43,14 @@ pub(crate) fn has_lost_probes(context: &Context, id: ReplicaId) -> bool {
     let committee = context.get_committee();
     let receivers = committee.get_ids().filter(|&member| get_claim(member).contains(id));
     receivers.count().max(get_claim(id).get_count()) >= committee.get_threshold(Threshold::Timeout)
+}
+
+/// A live peer sends every 50 ms, and an idle one every 600 ms.
+pub(crate) const MAX_SILENCE: Micros = 2 * SECOND;
+
+pub(crate) fn is_unresponsive(context: &Context, now: Micros, id: ReplicaId) -> bool {
+    let link = context.environment.links.get(usize::from(id));
+    id != context.keyring.own_id
+        && (!link.is_some_and(|link| link.is_connected)
+            || now.saturating_sub(context.peers.get_peer(id).heard_at) > MAX_SILENCE)
 }

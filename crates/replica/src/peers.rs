@@ -147,3 +147,6 @@ impl Peers {
         self.first_missing.map_or(0, |(_, claimed_at)| now - claimed_at)
     }
 }
+
+/// How often a peer may cause a retransmission or an ordered record.
+pub(crate) const PEER_DEMAND_INTERVAL: Micros = 200 * MILLISECOND;

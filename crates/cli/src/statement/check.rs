@@ -7,7 +7,7 @@ use wulan_types::{
     StatementCertificate, StatementError, StatementSummary,
 };
 
-use crate::currency::describe_amount;
+use crate::descriptions::describe_amount;
 use crate::output::{Exit, Printer, format_time};
 
 pub(super) fn describe_subject(summary: &StatementSummary) -> String {

@@ -5,8 +5,8 @@ use std::io;
 use wulan_storage::history::HistoryStore;
 use wulan_types::{Height, Keyring, ServerMessage};
 
-use super::remittances::{RemittanceScan, cache_payloads};
-use super::shares::{ShareScan, store_shares};
+use super::remittance_jobs::{RemittanceScan, cache_payloads};
+use super::share_jobs::{ShareScan, store_shares};
 use super::survey::{Gaps, Survey};
 use crate::ConnectionId;
 use crate::queries::IncompleteAnswer;

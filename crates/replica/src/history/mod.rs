@@ -4,9 +4,11 @@
 mod jobs;
 mod party_requests;
 pub(crate) mod recent;
+mod remittance_jobs;
 mod remittances;
 mod repair;
 mod reports;
+mod share_jobs;
 mod shares;
 mod state;
 mod survey;

@@ -4,7 +4,8 @@
 use rangemap::RangeInclusiveSet;
 use wulan_types::{Height, IntervalLimit, MILLISECOND, Micros, SECOND};
 
-use super::shares::{ShareRepair, ShareScan};
+use super::share_jobs::ShareScan;
+use super::shares::ShareRepair;
 use super::state::HistoryState;
 use super::survey::{Gaps, Survey};
 use crate::context::Context;

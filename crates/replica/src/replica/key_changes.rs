@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use wulan_types::{Block, CertifiedChange, Committee, Epoch, NodeId, Recipients, ReplicaId};
 
-use super::PEER_DEMAND_INTERVAL;
+use crate::peers::PEER_DEMAND_INTERVAL;
 use crate::{Action, PeerMessage, Replica};
 
 impl Replica {

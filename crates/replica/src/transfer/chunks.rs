@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_ledger::REFERENCE_PAGE_BYTES;
-use wulan_types::{Height, MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
+use wulan_types::{MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
 
-use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
+use super::requests::{choose_peer, send_request};
+use super::stored_chunks::StoredChunks;
+use super::tags::{FetchKind, FetchTag, Piece};
 use crate::context::Context;
 use crate::job::Task;
 use crate::{Progress, TransferRequest, TransferResponse};
@@ -26,33 +27,6 @@ const HEDGING_DELAY: Micros = SECOND;
 /// Each replica fetches the chunks of a group in its own order, so that those that fetch the same
 /// snapshot can supply each other.
 const GROUP_LENGTH: u32 = 64;
-
-/// The chunks that a replica has of a snapshot that it is fetching.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct StoredChunks {
-    height: Height,
-    /// All chunks from this one on are stored.
-    first_index: u32,
-    /// Bit `i` stands for chunk `first_index - 1 - i`.
-    preceding_bits: [u8; 16],
-}
-
-impl StoredChunks {
-    fn contains_chunk(&self, index: u32) -> bool {
-        self.first_index.checked_sub(index + 1).is_none_or(|bit| {
-            self.preceding_bits.get(bit as usize / 8).is_some_and(|byte| byte >> (bit % 8) & 1 == 1)
-        })
-    }
-}
-
-/// What a request asked for.
-#[derive(Clone, Copy)]
-pub(crate) struct Piece {
-    pub height: Height,
-    index: u32,
-    offset: usize,
-    max_bytes: usize,
-}
 
 /// The start of a chunk, from one peer.
 struct PartialChunk {

@@ -10,7 +10,8 @@ use wulan_types::{
 };
 
 use super::block::{BatchState, DownloadedBlock};
-use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
+use super::requests::{choose_peer, send_request};
+use super::tags::{BlockTag, FetchKind, FetchTag, Purpose};
 use super::{HeaderChain, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
 use crate::peers::Peer;
@@ -27,26 +28,6 @@ const MAX_METADATA_REQUEST_COUNT: usize = 4;
 /// second peer after a round trip and this margin, and from f + 1 peers after twice that.
 const SHORT_HEDGING_MARGIN: Micros = 20 * MILLISECOND;
 const SHORT_METADATA_COUNT: usize = 8;
-
-#[derive(Clone)]
-pub(crate) enum BlockTag {
-    /// The headers from this height downwards.
-    Headers(Height),
-    Metadata {
-        first_height: Height,
-        count: usize,
-    },
-    /// Heights, with indexes into their lists of batches.
-    Batches(Vec<(Height, usize)>),
-}
-
-/// What the downloaded blocks are for.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Purpose {
-    Execution,
-    /// Blocks below the executed state. The highest comes first, with its results, in the background.
-    History,
-}
 
 pub(crate) struct Downloader {
     pub purpose: Purpose,

@@ -64,7 +64,8 @@ fn peer_that_times_out_in_one_fetch_is_avoided_by_another() {
 
 #[test]
 fn request_to_a_silent_peer_expires_whatever_the_round_trip_was() {
-    use super::scheduler::{FetchTag, send_request, take_expired_requests};
+    use super::requests::{send_request, take_expired_requests};
+    use super::tags::FetchTag;
     use wulan_types::{LinkMeasurement, SECOND};
 
     let mut context = create_context();

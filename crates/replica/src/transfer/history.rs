@@ -12,8 +12,8 @@ use wulan_types::{
 };
 
 use super::block::FillResult;
-use super::download::BlockTag;
-use super::scheduler::{FetchKind, charge_background_rate};
+use super::requests::charge_background_rate;
+use super::tags::{BlockTag, FetchKind};
 use super::{Downloader, MAX_ITEM_COUNT, Purpose};
 use crate::TransferResponse;
 use crate::context::Context;

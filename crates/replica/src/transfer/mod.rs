@@ -11,26 +11,30 @@ mod missing_payload;
 mod payloads;
 #[cfg(test)]
 pub(crate) mod payloads_tests;
+mod requests;
 mod responses;
 mod scheduler;
 mod server;
 mod snapshot;
 pub(crate) mod spare_capacity;
+mod stored_chunks;
+mod tags;
 
 pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{FillResult, store_blocks};
-pub use chunks::StoredChunks;
-pub(crate) use download::{Downloader, Purpose};
+pub(crate) use download::Downloader;
 pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
+pub(crate) use requests::{take_expired_requests, take_request};
 pub(crate) use responses::read_response;
-pub(crate) use scheduler::{
-    FetchKind, FetchScheduler, FetchTag, take_expired_requests, take_request,
-};
+pub(crate) use scheduler::FetchScheduler;
 pub(crate) use server::{MemorySources, TransferServer};
 pub(crate) use snapshot::SnapshotFetch;
+pub use stored_chunks::StoredChunks;
+pub(crate) use tags::Purpose;
+pub(crate) use tags::{FetchKind, FetchTag};
 
 /// The most blocks, and batches, in one request.
 const MAX_ITEM_COUNT: usize = 64;

@@ -6,7 +6,8 @@ use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
 use super::MAX_PAYLOAD_COUNT;
 use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
-use super::scheduler::{FetchKind, FetchTag, charge_background_rate, choose_peer, send_request};
+use super::requests::{charge_background_rate, choose_peer, send_request};
+use super::tags::{FetchKind, FetchTag};
 use crate::context::Context;
 use crate::{TransferRequest, TransferResponse};
 

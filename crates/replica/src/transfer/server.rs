@@ -11,6 +11,7 @@ use wulan_types::{
 };
 
 use super::responses::create_metadata;
+use super::scheduler::MAX_JOB_COUNT;
 use super::snapshot::MIN_LEASE_INTERVAL;
 use super::spare_capacity::{SharedLimiter, compute_spare_rate};
 use super::{MAX_HEADER_COUNT, MAX_ITEM_COUNT};
@@ -19,8 +20,6 @@ use crate::history::recent::RecentBlocks;
 use crate::job::Task;
 use crate::{BlockMetadata, PeerMessage, Priority, TransferRequest, TransferResponse};
 
-/// The most reads at a time for one peer.
-pub(super) const MAX_JOB_COUNT: usize = 5;
 /// Requests that read nothing use up the quotas at this rate.
 const REQUESTS_PER_S: u64 = 1_500;
 /// How far responses may run ahead of a quota. A longer burst would delay batches.

@@ -10,8 +10,10 @@ use wulan_types::{
 };
 
 use super::Downloader;
-use super::chunks::{ChunkDownload, Piece, StoredChunks};
-use super::scheduler::{FetchKind, FetchTag, choose_peer, send_request};
+use super::chunks::ChunkDownload;
+use super::requests::{choose_peer, send_request};
+use super::stored_chunks::StoredChunks;
+use super::tags::{FetchKind, FetchTag, Piece};
 use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::executor::Executor;
