@@ -40,3 +40,12 @@ Both faults were fixed, early receipts were on, and the build had thin LTO. Thes
 - A replica's peak disk use was 9.6 GB in the peak of 90 s, 12.0 GB while the ten returned, and 8.6 GB afterwards, with a retention of 20 s. That does not show flat use.
 
 Question 3 is open. This cluster cost 62 core-hours.
+
+## Questions for the release
+
+One machine still cannot offer these rates to 31 replicas. The same 31 + 12 hosts answer:
+
+1. The choice of verifiers no longer oscillates, and a bare quorum sheds load. Do the latency at 60,000/s, the saturation and `production-close.toml` improve?
+2. Question 3 above, with `day-hosts.toml` under `learned` and three fixed protocols.
+3. What do all feeds cost the payers at n = 31, and does a power loss of all hosts at the peak lose anything?
+4. How does the capacity compare with Autobahn's, with equal banks and large packets? That needs a second cluster, since the packet size is fixed at its start.

@@ -6,7 +6,7 @@ Call a block's *lag* the true time at which its first receipt exists, less its l
 
 1. Ledger time is an input of execution, since it decides expiry, deadlines and statement periods. So all correct replicas execute a block with the same time.
 2. It is at most a constant E ahead of the true time. Otherwise requests expire early.
-3. A receipt needs f + 1 signatures, and a correct replica signs only a block that it has committed.
+3. A receipt needs f + 1 signatures, and a correct replica's signature is readable only once the block has committed, also with [early receipts](early-receipts.md).
 4. A block that a correct replica has committed eventually has a receipt.
 5. Messages can be delayed for any finite time.
 
@@ -27,7 +27,7 @@ has got it, so a later view must commit the cut unchanged. The lag is then at le
 
 **What this does not show.** In an idle cluster a faulty lane needs no leadership, and achieves a lag of up to the idle heartbeat interval, 30 s. On a stable network that could be
 reduced to the view timeouts above, if voters refused new cuts with a stale time. By their own clocks, that tolerates 10 wrong clocks of 31 instead of 15. By the median of their peers'
-readings it may keep 15, but each protocol needs a new argument for liveness. Neither was built, because neither restores the bound of a second.
+readings it may keep 15, but each protocol needs a new argument for liveness. Neither was built for 0.4.0, because neither restores the bound of a second.
 
 What holds in every run: ledger time never decreases, a request executes no more than 2 s before its creation and never after its expiry, and business days follow heights, not times.
 
