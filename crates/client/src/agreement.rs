@@ -9,8 +9,8 @@ use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
 use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Threshold};
 
+use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::client::SharedQuery;
-use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 /// How long a poll waits for its first f + 1 replicas, and before it repeats an answered query.

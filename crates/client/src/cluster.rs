@@ -16,12 +16,10 @@ use wulan_types::{
 
 use crate::connection::ConnectionPool;
 use crate::encryption::DirectoryCache;
+use crate::encryption::directory_cache::KEY_REFRESH_INTERVAL;
 use crate::selector::ReplicaSelector;
 use crate::verifier::Verifier;
 use crate::{ChangeFile, ChangeFileError, ClientError};
-
-/// How often an active process asks for key changes that no failure has revealed.
-pub(crate) const KEY_REFRESH_INTERVAL: Micros = 60 * wulan_types::SECOND;
 
 /// The genesis, the verified signatures, and what the process has learnt about each replica.
 pub struct Cluster {

@@ -8,7 +8,8 @@ mod pool;
 mod routes;
 
 use std::collections::VecDeque;
-use std::io::{self, ErrorKind};
+use std::io;
+use std::io::ErrorKind;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
@@ -32,10 +33,11 @@ use wulan_types::{
 
 use self::datagram_path::DatagramPath;
 use self::link::Link;
-pub(crate) use self::pool::ConnectionPool;
 use self::routes::RouteTable;
-use crate::client::Shared;
+use crate::shared::Shared;
 use crate::{Cluster, ConnectionFailure};
+
+pub(crate) use self::pool::ConnectionPool;
 
 /// Bounds a handshake, the wait for a reply, and a write, and with that the queue to a replica that
 /// does not read.

@@ -5,13 +5,17 @@
 
 mod agents;
 mod agreement;
+mod backoff;
 mod change_file;
 mod client;
+mod clock;
 mod cluster;
 mod connection;
 mod currency;
 mod encryption;
+mod key_refresh;
 mod liquidity;
+mod options;
 mod pages;
 mod participants;
 mod payments;
@@ -22,20 +26,23 @@ mod reservations;
 mod returns;
 mod selector;
 mod settlement;
+mod shared;
 mod statements;
 mod terminal;
 mod verifier;
 
 pub use change_file::{ChangeFile, ChangeFileError};
-pub use client::{Client, ClientOptions, DelayFunction, create_nonce, tag_idempotent_nonce};
+pub use client::{Client, create_nonce};
 pub use cluster::Cluster;
 pub use encryption::{EncryptionError, RemittanceKeys, Secret, SecretKind};
+pub use options::{ClientOptions, DelayFunction};
 pub use pages::{FeedContents, FeedEnd, FeedOptions, FeedStream, VerifiedPage};
 pub use payments::FetchedReceipts;
 pub use proof_json::{ProofJsonError, ProofPart, parse_proof_json};
 pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use statements::ExportProgress;
+pub use terminal::signing::tag_idempotent_nonce;
 pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
 use wulan_types::{
     Absence, DecodeError, EntryPosition, GenesisError, Height, Receipt, Refusal, ReplicaId, Signed,

@@ -14,8 +14,8 @@ use wulan_types::{
 };
 
 use crate::agreement::STRAGGLER_TIMEOUT;
+use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::client::DEFAULT_QUERY_TIMEOUT;
-use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 /// The queries of one call that are in flight. Receipts need the replica's disk.

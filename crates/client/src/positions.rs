@@ -4,7 +4,7 @@ use tokio::time::{Instant, sleep};
 use wulan_types::{Height, QueryAnswer, QueryKind, Refusal, Threshold};
 
 use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
-use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError};
 
 impl Client {

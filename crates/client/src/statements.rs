@@ -12,7 +12,7 @@ use wulan_types::{
     StatementCertificate, StatementSummary, TableRow, Threshold,
 };
 
-use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::{Client, ClientError, FeedContents, FeedEnd, FeedOptions, VerifiedPage};
 
 /// How often an export tries one page, for a query timeout each time.

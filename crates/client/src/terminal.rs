@@ -5,7 +5,7 @@ mod key_changes;
 mod redirect;
 mod replies;
 mod router;
-mod signing;
+pub(crate) mod signing;
 mod submission;
 mod window;
 

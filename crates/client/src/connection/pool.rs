@@ -7,12 +7,13 @@ use std::collections::HashMap;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use tokio::runtime::{self, Handle};
+use tokio::runtime;
+use tokio::runtime::Handle;
 use wulan_types::ReplicaId;
 
 use super::Connection;
 use super::datagram_socket::DatagramSocket;
-use crate::client::Shared;
+use crate::shared::Shared;
 
 #[derive(PartialEq, Eq, Hash)]
 struct PoolKey {

@@ -6,7 +6,7 @@ use std::sync::Weak;
 use foldhash::HashMap;
 use wulan_types::{Digest, Micros, SECOND, ServerMessage};
 
-use crate::client::Shared;
+use crate::shared::Shared;
 
 /// An unanswered message is forgotten after this time. Its terminal has sent it again by then.
 const ROUTE_LIFETIME: Micros = 60 * SECOND;

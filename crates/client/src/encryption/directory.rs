@@ -1,43 +1,15 @@
-//! A process's copy of the ledger's [`KeyDirectory`].
+//! Fetches the key directory when the cached one is stale.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
-use arc_swap::ArcSwap;
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::sync::Mutex;
 use wulan_types::{KeyDirectory, Micros, QueryAnswer, QueryKind};
 
-use crate::client::get_unix_time;
-use crate::cluster::KEY_REFRESH_INTERVAL;
+use super::directory_cache::{KEY_REFRESH_INTERVAL, MAX_DIRECTORY_AGE};
+use crate::clock::get_unix_time;
 use crate::{Client, ClientError};
-
-/// No remittance is sent under an older copy, so a revoked key is unused after this time.
-const MAX_DIRECTORY_AGE: Micros = 2 * KEY_REFRESH_INTERVAL;
-
-pub(crate) struct DirectoryCache {
-    pub(crate) directory: ArcSwap<KeyDirectory>,
-    /// When the latest successful poll began. Unlike monotonic time, Unix time counts a suspension.
-    confirmed_at: AtomicU64,
-    /// When the latest background poll began.
-    claimed_at: AtomicU64,
-    /// Lets concurrent callers share one poll.
-    poll_lock: Mutex<()>,
-}
-
-impl DirectoryCache {
-    pub(crate) fn new(directory: Arc<KeyDirectory>) -> Arc<Self> {
-        let (confirmed_at, claimed_at, poll_lock) = Default::default();
-        Arc::new(Self { directory: directory.into(), confirmed_at, claimed_at, poll_lock })
-    }
-
-    /// Makes the next [`Client::read_key_directory`] ask the replicas.
-    pub(super) fn expire_directory(&self) {
-        self.confirmed_at.store(0, Release);
-    }
-}
 
 impl Client {
     /// Returns the keys to which remittances are encrypted, as f + 1 replicas have stated them in the

@@ -1,6 +1,7 @@
 //! Encrypts what a client signs, and decrypts what it reads. `docs/encryption.md` has the construction.
 
 mod directory;
+pub(crate) mod directory_cache;
 mod key_file;
 mod keys;
 mod requests;
@@ -15,10 +16,10 @@ use std::path::PathBuf;
 
 use wulan_types::{BankId, ContentRule};
 
-pub(crate) use self::directory::DirectoryCache;
 pub use self::key_file::SecretKind;
 pub use self::keys::RemittanceKeys;
 pub use self::secret::Secret;
+pub(crate) use directory_cache::DirectoryCache;
 
 /// Why a request cannot be encrypted. Nothing was sent.
 #[derive(Debug, thiserror::Error)]

@@ -12,7 +12,7 @@ use wulan_types::{
 
 use super::EncryptionError;
 use super::tags::{TagKey, TagScope, create_remittance_tag};
-use crate::client::get_unix_time;
+use crate::clock::get_unix_time;
 use crate::{Client, ClientError, RemittanceKeys, Resolution};
 
 /// Gives a referenced transfer, a return or a recall another tag and remittance.

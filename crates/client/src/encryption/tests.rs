@@ -225,7 +225,7 @@ fn a_missing_or_wrong_tag_key_is_an_error() {
 fn a_terminal_without_a_reading_key_renews_its_own_request() {
     let client = create_client(RemittanceKeys::from_secrets(&[], &[Secret([100; 32])]), 0);
     let operation = Operation::create_transfer(FROM, TO, 250, "A".parse().ok(), TEXT);
-    let created_at = crate::client::get_unix_time() - 20 * SECOND;
+    let created_at = crate::clock::get_unix_time() - 20 * SECOND;
     let first = client
         .sign_with_id(
             RequestId::new(client.0.signer.get_verifying_key(), created_at),

@@ -8,17 +8,19 @@ mod latest;
 mod proven;
 mod source;
 mod stream;
+mod validity;
 
 use wulan_types::{
     EntryPosition, FeedQuery, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal, Remittance,
     ReplicaId, StatementRow,
 };
 
-pub(crate) use self::agreed::is_valid_page;
-pub(crate) use self::source::FeedSource;
-pub use self::stream::{FeedEnd, FeedOptions, FeedStream};
 use crate::payments::is_receipt_of_row;
 use crate::{Client, ClientError};
+
+pub(crate) use self::source::FeedSource;
+pub use self::stream::{FeedEnd, FeedOptions, FeedStream};
+pub(crate) use validity::is_valid_page;
 
 /// What a page has besides its rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -17,8 +17,8 @@ use wulan_types::{
 
 use super::{FeedContents, PageRequest, VerifiedPage};
 use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
-use crate::client::get_unix_time;
-use crate::settlement::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::clock::get_unix_time;
 use crate::{Client, ClientError};
 
 /// If a replica's latest block is older, f + 1 replicas must confirm that no later one exists.

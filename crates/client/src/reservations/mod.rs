@@ -1,5 +1,6 @@
 //! Two-phase payments: the payee's answers, and either bank's wait for the result.
 
+mod watch_queue;
 mod watcher;
 
 use std::time::Duration;
@@ -11,9 +12,10 @@ use wulan_types::{
     QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer,
 };
 
-pub(crate) use self::watcher::WatchQueue;
-use crate::client::get_unix_time;
+use crate::clock::get_unix_time;
 use crate::{Client, ClientError, Settlement};
+
+pub(crate) use watch_queue::WatchQueue;
 
 /// How long after a reservation's deadline its resolution is awaited by default.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(15);

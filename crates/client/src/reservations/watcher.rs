@@ -3,7 +3,6 @@
 //! Receipts are verified, so a faulty replica can only stay silent. Each round without progress
 //! therefore also asks one further replica.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -13,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use wulan_types::{EntryPosition, MAX_PAGE_ROWS, QueryKind, Receipt, Refusal, ReplicaId};
 
 use super::list_resolutions;
+use super::watch_queue::{Waiter, Waiters};
 use crate::agreement::STRAGGLER_TIMEOUT;
 use crate::{Client, ClientError};
 
@@ -26,16 +26,6 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// For how long another replica is asked first, once it has answered before the home replica.
 const SOURCE_DURATION: Duration = Duration::from_secs(5);
-
-type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;
-type Waiters = BTreeMap<EntryPosition, Vec<Waiter>>;
-
-#[derive(Default)]
-pub(crate) struct WatchQueue {
-    /// Those that no task watches yet.
-    waiters: Waiters,
-    source: Option<(ReplicaId, Instant)>,
-}
 
 /// What the replicas of one round have said.
 #[derive(Default)]

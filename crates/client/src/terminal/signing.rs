@@ -70,3 +70,13 @@ impl Terminal {
         SignedQuery::sign(&*self.signer, self.get_cluster_id(), created_at, kind)
     }
 }
+
+/// The lower half of the nonce of an idempotent operation. A lookup has only the id, and must know
+/// whether the request's absence proves that its operation had no effect.
+pub(crate) const IDEMPOTENT_NONCE_TAG: u32 = u32::from_le_bytes(*b"idem");
+
+/// Replaces the lower half of `nonce` with the tag of an idempotent operation, so that a lookup of
+/// the request yields [`Lookup::Inconclusive`] instead of [`Lookup::NeverExecuted`].
+pub fn tag_idempotent_nonce(nonce: u64) -> u64 {
+    (nonce & !u64::from(u32::MAX)) | u64::from(IDEMPOTENT_NONCE_TAG)
+}
