@@ -101,6 +101,8 @@ pub struct Lane {
     unresolved_acks: Vec<VecDeque<Tip>>,
     /// The position of each member's highest ack. It only selects verifiers.
     acked_positions: Vec<u64>,
+    /// When the latest batch with thin forms arrived, and whether it had the signatures.
+    latest_assignment: Option<(Micros, bool)>,
     throttle: RateLimiter,
     evidence_at: Micros,
     /// The executed position at the previous repetition of acks.
@@ -174,6 +176,7 @@ impl Lane {
             unacked: BTreeSet::new(),
             unresolved_acks: vec![VecDeque::new(); replica_count],
             acked_positions: vec![0; replica_count],
+            latest_assignment: None,
             throttle: RateLimiter::new(RECEIVE_BURST),
             evidence_at: 0,
             refreshed_position: progress.executed.position,
@@ -253,6 +256,9 @@ impl Lane {
         self.pending_request_count += batch.requests.len();
         if self.latest_header.as_ref().is_none_or(|header| header.value.position < tip.position) {
             self.latest_header = Some(batch.header.clone());
+            if batch.header.value.get_signature_code().is_some() {
+                self.latest_assignment = Some((now, batch.has_signatures()));
+            }
         }
         let pending = PendingBatch {
             parent_digest: batch.header.value.parent,

@@ -4,7 +4,7 @@
 //! late. So the choice affects only time, and members need not agree on it.
 //! See `journal/coded-capacity.md`.
 
-use wulan_types::{Batch, Micros, ReplicaId};
+use wulan_types::{Batch, Micros, ReplicaId, SECOND};
 
 use super::Lane;
 use crate::context::Context;
@@ -13,6 +13,8 @@ use crate::context::Context;
 const MAX_ACK_LAG: u64 = 2;
 /// How many spare verifiers start before the others.
 const EARLY_SPARE_COUNT: usize = 2;
+/// For this long, the owner's choice for a batch with thin forms applies to its other batches too.
+const ASSIGNMENT_LIFETIME: Micros = 2 * SECOND;
 
 /// Returns whether some members may wait for acks of `batch` instead of verifying it.
 pub(super) fn has_waiting_members(context: &Context, batch: &Batch) -> bool {
@@ -55,6 +57,14 @@ impl Lane {
             return 0;
         }
         let delay = context.timing.get_spare_verifier_delay();
+        // A batch that is too small for thin forms keeps the lane's verifiers, since acks follow the chain.
+        if let Some((assigned_at, is_verifier)) = self.latest_assignment
+            && context.now < assigned_at + ASSIGNMENT_LIFETIME
+            && batch.has_signatures()
+            && !is_leader
+        {
+            return if is_verifier { 0 } else { delay };
+        }
         match self.count_preceding_verifiers(context).checked_sub(get_verifier_count(context)) {
             None if batch.has_signatures() => 0,
             // On saturated hosts the acks are often a little late, and every fetch would add load.

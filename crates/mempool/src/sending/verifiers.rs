@@ -9,7 +9,8 @@ use crate::lane::{Lane, get_verifier_count, list_verifier_candidates};
 
 struct Assignment {
     tip: Tip,
-    verifiers: ReplicaSet,
+    /// The verifiers whose acks wait for no ancestor that they could not verify.
+    accountable_peers: ReplicaSet,
     /// By then the other members start to fetch the signatures.
     due_at: Micros,
 }
@@ -18,11 +19,19 @@ pub struct VerifierSelector {
     assignments: VecDeque<Assignment>,
     /// When each peer's missing ack last delayed a batch.
     late_times: Vec<Micros>,
+    /// The position of the latest batch that each peer got as a thin form.
+    thin_positions: Vec<u64>,
+    weakly_certified_position: u64,
 }
 
 impl VerifierSelector {
     pub fn new(replica_count: usize) -> Self {
-        Self { assignments: VecDeque::new(), late_times: vec![0; replica_count] }
+        Self {
+            assignments: VecDeque::new(),
+            late_times: vec![0; replica_count],
+            thin_positions: vec![0; replica_count],
+            weakly_certified_position: 0,
+        }
     }
 
     /// Returns an optimistic leader, and the f + 2 responsive peers that were late least recently.
@@ -41,22 +50,34 @@ impl VerifierSelector {
             (is_absent, slow_peers.contains(peer), self.late_times[usize::from(peer)])
         });
         let leader = context.leader.filter(|_| context.has_optimistic_leader);
-        let verifiers =
+        let verifiers: ReplicaSet =
             peers.into_iter().take(get_verifier_count(context) - 1).chain(leader).collect();
-        let due_at =
-            context.now + context.environment.sync_us + context.timing.get_spare_verifier_delay();
-        self.assignments.push_back(Assignment { tip, verifiers, due_at });
+        for peer in context.keyring.get_peers().filter(|&peer| !verifiers.contains(peer)) {
+            self.thin_positions[usize::from(peer)] = tip.position;
+        }
+        // A new verifier is a message delay late. Replacing it for that would repeat without end.
+        let accountable_peers = (verifiers.list_members())
+            .filter(|&peer| {
+                self.thin_positions[usize::from(peer)] <= self.weakly_certified_position
+            })
+            .collect();
+        let arrival_at = context.now + context.environment.sync_us + context.timing.round_trip / 2;
+        let due_at = arrival_at + context.timing.get_spare_verifier_delay();
+        self.assignments.push_back(Assignment { tip, accountable_peers, due_at });
         verifiers
     }
 
     pub fn review_assignments(&mut self, context: &Context, own_lane: &Lane) {
+        let highest = own_lane.batches.iter().rfind(|(_, pending)| pending.is_weakly_certified);
+        self.weakly_certified_position =
+            highest.map_or(own_lane.executed.position, |(tip, _)| tip.position);
         while let Some(due) = self.assignments.pop_front_if(|oldest| oldest.due_at <= context.now) {
             let Some(pending) =
                 own_lane.batches.get(&due.tip).filter(|pending| !pending.is_weakly_certified)
             else {
                 continue;
             };
-            for peer in due.verifiers.subtract(pending.get_ackers(context)).list_members() {
+            for peer in due.accountable_peers.subtract(pending.get_ackers(context)).list_members() {
                 self.late_times[usize::from(peer)] = context.now;
             }
         }
