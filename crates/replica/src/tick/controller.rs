@@ -41,7 +41,10 @@ impl TickController {
         // best while the uplink is full, so this part falls slowly.
         let interval = self.uplink_interval.max(MIN_TICK_INTERVAL);
         let target = interval * u64::from(environment.control_permille) / MAX_CONTROL_PERMILLE;
-        approach_target(&mut self.uplink_interval, target, 32);
+        // A full uplink hides how far the demand exceeds it, but its queue grows by that excess.
+        let is_saturated = u64::from(environment.control_permille) > MAX_CONTROL_PERMILLE;
+        let queue_target = if is_saturated { environment.egress_queue_us } else { 0 };
+        approach_target(&mut self.uplink_interval, target.max(queue_target), 32);
     }
 
     pub fn get_interval(&self, config: &ReplicaConfig) -> Micros {

@@ -131,3 +131,15 @@ fn busy_cores_lengthen_the_tick_only_if_its_threads_lack_time() {
         );
     }
 }
+
+#[test]
+fn tick_follows_the_queue_of_an_uplink_that_control_traffic_fills() {
+    for (control_permille, expected) in [(900, 20_000..MAX_TICK_INTERVAL), (300, 0..1)] {
+        let mut controller = TickController::default();
+        let environment =
+            Environment { control_permille, egress_queue_us: 60_000, ..Default::default() };
+        (0..2).for_each(|_| controller.update_interval(&environment));
+        let interval = controller.get_interval(&ReplicaConfig::default());
+        assert!(expected.contains(&interval), "{interval} at {control_permille}");
+    }
+}
