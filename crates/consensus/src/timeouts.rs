@@ -1,6 +1,8 @@
 //! Timeouts and the failure detector, both computed from the host's measurements.
 
-use wulan_types::{EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND, Threshold};
+use wulan_types::{
+    Environment, EpochConfiguration, Keyring, MILLISECOND, Micros, ReplicaId, SECOND, Threshold,
+};
 
 use crate::{Host, IDLE_INTERVAL};
 
@@ -28,6 +30,11 @@ const MIN_VIEW_TIMEOUT_CAP: Micros = 600 * MILLISECOND;
 pub const MAX_EXTRA_DELAY: Micros = 150 * MILLISECOND;
 /// A lane is late only beyond this many times the lag that a correct one has shown.
 const LANE_LAG_FACTOR: Micros = 3;
+/// What one open slot adds to a `NewView` and its forced cut, for each member: a vote and a lock in
+/// its report, its signature in the certificate, and its tip.
+const FORCED_SLOT_BYTES: u64 = 150;
+/// Bounds the allowance for sending those, since an idle uplink's rate is only an estimate.
+const MAX_TRANSFER_DURATION: Micros = 2 * SECOND;
 const MAX_LEVEL: u32 = 64;
 /// This many consecutive commits within the unscaled timeout lower the level by a quarter.
 const RECOVERY_COMMIT_COUNT: u32 = 4;
@@ -47,6 +54,8 @@ pub struct Timeouts {
     quorum_lag: Micros,
     /// What the lags of correct lanes add to the timeouts of a round.
     lane_margin: Micros,
+    /// The slots with an own vote at the start of the view, until the view commits one.
+    forced_slot_count: usize,
     slot_timeout: Micros,
     progress_timeout: Micros,
     shard_timeout: Micros,
@@ -96,16 +105,31 @@ impl Timeouts {
             true => 3 * self.round_trip + 2 * self.sync_duration + PROCESSING_MARGIN,
             false => 0,
         };
+        let transfer_duration = self.estimate_transfer_duration(environment);
         let commit_timeout = measured_timeout.max(configured_timeout).max(MIN_PROGRESS_TIMEOUT);
-        self.progress_timeout = commit_timeout + IDLE_INTERVAL + recovery_duration + lag_allowance;
+        self.progress_timeout =
+            commit_timeout + IDLE_INTERVAL + recovery_duration + lag_allowance + transfer_duration;
         self.shard_timeout =
             measured_timeout.max(MIN_PROGRESS_TIMEOUT) + IDLE_INTERVAL + lag_allowance;
         self.takeover_timeout = lag_allowance
+            + transfer_duration
             + configured_timeout.max(measured_timeout + IDLE_INTERVAL + recovery_duration);
         self.proposal_timeout = configured_timeout.max(self.slot_timeout + self.block_interval);
         self.unresponsive_peers = self.find_unresponsive_peers(host, keyring);
         self.is_every_vote_needed = keyring.committee.get_size() - self.unresponsive_peers.len()
             <= keyring.committee.get_threshold(Threshold::Liveness);
+    }
+
+    /// Returns how long a new leader whose uplink is like the own one sends its `NewView` and forced cuts.
+    fn estimate_transfer_duration(&self, environment: &Environment) -> Micros {
+        let member_count = environment.links.len() as u64;
+        let byte_count = self.forced_slot_count as u64 * FORCED_SLOT_BYTES * member_count.pow(2);
+        let duration = environment.egress_bytes_per_s.map_or(0, |rate| byte_count * SECOND / rate);
+        duration.min(MAX_TRANSFER_DURATION)
+    }
+
+    pub fn set_forced_slot_count(&mut self, count: usize) {
+        self.forced_slot_count = count;
     }
 
     /// Measures silence relative to the quorum, so that a local pause or a slower network

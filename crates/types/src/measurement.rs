@@ -1,5 +1,7 @@
 //! Local measurements, and the reports that replicas sign.
 
+use std::num::NonZeroU64;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -154,6 +156,9 @@ pub struct Environment {
     pub control_permille: u16,
     /// How long a batch waits for the own links.
     pub egress_queue_us: Micros,
+    /// The rate at which the own links send a burst, or `None` if nothing limits it.
+    #[serde(default)]
+    pub egress_bytes_per_s: Option<NonZeroU64>,
     /// Recent duration of a log sync.
     pub sync_us: Micros,
     /// Unix time minus the driver's monotonic time.

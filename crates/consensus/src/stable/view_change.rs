@@ -178,6 +178,8 @@ impl StableLeader {
             report_failed_view(&mut self.context, host, leader, proposal, has_seen_failure);
             self.context.timeouts.raise_level();
         }
+        let voted_slots = self.slots.values().filter(|state| state.prepare.is_some());
+        self.context.timeouts.set_forced_slot_count(voted_slots.count());
         self.pacemaker.enter_view(&self.context, host.get_time(), view);
         (self.active_view, self.report_deadline) = (None, None);
     }

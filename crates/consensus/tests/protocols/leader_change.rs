@@ -345,3 +345,20 @@ fn new_view_with_30_locked_slots_at_31_replicas_is_small() {
     cluster.assert_progress(10, SECOND);
     assert_eq!(cluster.get_instance(2).get_view(), 1);
 }
+
+#[test]
+fn new_leader_on_a_thin_uplink_gets_the_time_to_send_its_forced_cuts() {
+    for (bytes_per_s, should_keep_view) in [(50_000, true), (50_000_000, false)] {
+        let mut cluster = Cluster::with_defaults(Pbft, 4);
+        for node in &mut cluster.nodes {
+            node.host.environment.egress_bytes_per_s = std::num::NonZeroU64::new(bytes_per_s);
+        }
+        cluster.filter =
+            Box::new(|_, _, message| !matches!(message, Message::Vote(_) | Message::NewView(_)));
+        cluster.run_for(1_400 * MILLISECOND);
+        let view = cluster.get_instance(2).get_view();
+        assert_eq!(view == 1, should_keep_view, "view is {view} at {bytes_per_s} bytes/s");
+        cluster.filter = Box::new(|_, _, _| true);
+        cluster.assert_progress(20, 5 * SECOND);
+    }
+}

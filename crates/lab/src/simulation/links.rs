@@ -243,6 +243,12 @@ impl Links {
         self.egresses[usize::from(replica)].mean_permille[1] as u16
     }
 
+    /// Returns the bytes per second of the uplink, if it has a limit.
+    pub fn get_bandwidth(&self, replica: ReplicaId) -> Option<std::num::NonZeroU64> {
+        let bytes_per_s = self.bytes_per_us[usize::from(replica)] * 1e6;
+        std::num::NonZeroU64::new(bytes_per_s as u64).filter(|_| bytes_per_s.is_finite())
+    }
+
     /// Charges one request of a terminal and its receipt, and returns the delay that it adds.
     pub fn charge_terminal(&mut self, now: Micros, replica: ReplicaId) -> Micros {
         let (packet_count, byte_count) = TERMINAL_TRAFFIC;

@@ -308,6 +308,7 @@ impl<'a> World<'a> {
             egress_permille,
             control_permille: self.links.get_control_permille(id),
             egress_queue_us,
+            egress_bytes_per_s: self.links.get_bandwidth(id),
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64
                 + machine.clock_skew_us

@@ -46,6 +46,7 @@ impl Sampler {
             egress_permille: 10 * u16::from(egress.utilization_percent),
             control_permille: egress.control_permille,
             egress_queue_us: egress.queue_delay_us,
+            egress_bytes_per_s: std::num::NonZeroU64::new(egress.rate_limit),
             sync_us: statistics.sync_us,
             clock_offset_us: self.clock.measure_unix_offset(),
             is_disk_full: statistics.is_disk_full,
