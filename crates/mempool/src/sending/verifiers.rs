@@ -83,3 +83,31 @@ impl VerifierSelector {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use wulan_types::testing::TestCluster;
+
+    use super::*;
+    use crate::MempoolConfig;
+
+    #[test]
+    fn new_verifier_is_accountable_once_its_last_thin_form_is_weakly_certified() {
+        let context =
+            Context::new(TestCluster::new(13).create_keyring(0), MempoolConfig::default());
+        let mut selector = VerifierSelector::new(13);
+        let mut assign_batch = |position, weakly_certified_position, slow_peers| {
+            selector.weakly_certified_position = weakly_certified_position;
+            let tip = Tip { position, ..Tip::default() };
+            let verifiers =
+                selector.assign_verifiers(&context, tip, ReplicaSet::default(), slow_peers);
+            verifiers.subtract(selector.assignments.back().unwrap().accountable_peers)
+        };
+        let (slow_peers, new_verifiers) =
+            ([1, 2].into_iter().collect(), [7, 8].into_iter().collect());
+        assert_eq!(assign_batch(1, 0, ReplicaSet::default()), ReplicaSet::default());
+        assert_eq!(assign_batch(2, 0, slow_peers), new_verifiers);
+        assert_eq!(assign_batch(3, 0, slow_peers), new_verifiers);
+        assert_eq!(assign_batch(4, 1, slow_peers), ReplicaSet::default());
+    }
+}

@@ -131,24 +131,3 @@ fn faulty_members_alone_cannot_make_a_member_shed_its_load() {
         assert_eq!(cluster.replicas[4].mempool.update_admission(0).0.is_lagging, expected);
     }
 }
-
-#[test]
-fn replacement_of_verifiers_causes_no_further_replacements() {
-    let config = MempoolConfig { thin_form_permille: 0, ..MempoolConfig::default() };
-    let mut cluster = Cluster::new(13, 200 * MILLISECOND, config);
-    cluster.replication = Replication::Coded;
-    cluster.run_for(SECOND);
-    run_load(&mut cluster, SECOND);
-    let base_latency = cluster.results.compute_percentile(50);
-    cluster.replicas.iter_mut().for_each(|replica| replica.rate = 200);
-    cluster.drop_rule = Box::new(|from, _, packet| {
-        from > 8 && matches!(packet, Packet::Message(Message::Acks { .. }))
-    });
-    cluster.run_for(SECOND / 2);
-    cluster.drop_rule = Box::new(|_, _, _| false);
-    cluster.run_for(2 * SECOND);
-    cluster.results = Default::default();
-    cluster.run_for(SECOND);
-    let latency = cluster.results.compute_percentile(50);
-    assert!(latency < base_latency + cluster.round_trip / 8, "{latency}, {base_latency} before");
-}
