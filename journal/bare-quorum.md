@@ -22,3 +22,24 @@ Early receipts gave 35 ms of that, and `proposal` 11.
 - **A wait for a dead member.** We found none. `commit` is two steps, each with the highest scheduling delay and tick of 21 hosts.
 - **A wait for the fast path.** On hosts every epoch raced both paths, and 4 to 10 members were over 10 ms late at any time. In the simulator at 60,000 a second the fast path wins 95% of the slots,
   but `commit` still takes 51 ms, since the slowest of 31 votes is about one delay late. A fast commit no longer waits for the sync of the own commit vote; that gain was not measured.
+
+## The slowest survivor
+
+In `production-close.toml` at 105,000 a second on hosts, the 21 survivors saved 96,000. Most had 1.3 idle cores of 6, but two lost over two cores to other tenants.
+Before the crash those two were behind, and had shed their load. A bare quorum waits for them, so they were no longer behind, and took it back:
+
+| One of them | Before the crash | After |
+|---|---|---|
+| Terminals' messages a second | 450 | 3,681 |
+| Own batches, MB/s | 7.8 | 27.2 |
+| Verified signatures a second | 24,626 | 39,135 |
+
+A member cannot see this itself, since its input is as late as its output. So each owner compares its peers' delays in reporting deliveries. If no quorum is fast, it chooses other verifiers
+and tells the slow peers, which shed their load after f + 1 such reports. Without the condition on the quorum, members that delayed nobody shed theirs too.
+
+**No gain is measured.** The simulator's slow host only pauses, and had a p99 of 573 ms before and 565 after. On one idle machine, four of 31 replicas shared one core at 22,000 a second.
+They were seconds behind before the crash, so both versions stalled for over 4 s until those had caught up, and then had a p99 of 11 s or more. That is 14 impaired members, which shedding cannot help.
+One run of each version there failed the lab's check, whose message was not kept. A similar run had failed because its exporting replica was still behind at the end.
+
+The return was not changed. A typical member took 3.3 s for its log, 0.7 s to connect, 2.6 s for 135 MB of chunks, 0.7 s to install them, and 7 s for the blocks since that snapshot.
+The one that took 62 s spent 29 s on its log and 21 s on an installation, on a host that had been slow before the crash.
