@@ -8,14 +8,14 @@ use wulan_types::ReplicaId;
 /// Returns the emulated one-way delay to a replica.
 pub type DelayFunction = Arc<dyn Fn(ReplicaId) -> Duration + Send + Sync>;
 
-/// Settings of one [`Client`].
+/// Settings of one [`crate::Client`].
 #[derive(Clone, Default)]
 pub struct ClientOptions {
     /// How long a call waits. By default a request waits until 5 s past its expiry, and a query 10 s.
     pub timeout: Option<Duration>,
     /// Delays handshakes and messages in both directions, for the lab's link emulation.
     pub delay_to_replica: Option<DelayFunction>,
-    /// Clients of one [`Cluster`] with the same value share their connections to other replicas
+    /// Clients of one [`crate::Cluster`] with the same value share their connections to other replicas
     /// than their home replica. They need the same `delay_to_replica`.
     pub connection_group: u64,
     /// Whether the home replica may be another bank's, because the key's bank is unknown. A page

@@ -27,7 +27,7 @@ impl DirectoryCache {
         Arc::new(Self { directory: directory.into(), confirmed_at, claimed_at, poll_lock })
     }
 
-    /// Makes the next [`Client::read_key_directory`] ask the replicas.
+    /// Makes the next [`crate::Client::read_key_directory`] ask the replicas.
     pub(super) fn expire_directory(&self) {
         self.confirmed_at.store(0, Release);
     }

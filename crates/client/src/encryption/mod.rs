@@ -16,10 +16,10 @@ use std::path::PathBuf;
 
 use wulan_types::{BankId, ContentRule};
 
+pub(crate) use self::directory_cache::DirectoryCache;
 pub use self::key_file::SecretKind;
 pub use self::keys::RemittanceKeys;
 pub use self::secret::Secret;
-pub(crate) use directory_cache::DirectoryCache;
 
 /// Why a request cannot be encrypted. Nothing was sent.
 #[derive(Debug, thiserror::Error)]

@@ -20,7 +20,7 @@ use crate::{Client, ClientError};
 
 pub(crate) use self::source::FeedSource;
 pub use self::stream::{FeedEnd, FeedOptions, FeedStream};
-pub(crate) use validity::is_valid_page;
+pub(crate) use self::validity::is_valid_page;
 
 /// What a page has besides its rows.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

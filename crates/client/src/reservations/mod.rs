@@ -12,10 +12,9 @@ use wulan_types::{
     QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer,
 };
 
+pub(crate) use self::watch_queue::WatchQueue;
 use crate::clock::get_unix_time;
 use crate::{Client, ClientError, Settlement};
-
-pub(crate) use watch_queue::WatchQueue;
 
 /// How long after a reservation's deadline its resolution is awaited by default.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(15);

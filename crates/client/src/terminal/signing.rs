@@ -76,7 +76,7 @@ impl Terminal {
 pub(crate) const IDEMPOTENT_NONCE_TAG: u32 = u32::from_le_bytes(*b"idem");
 
 /// Replaces the lower half of `nonce` with the tag of an idempotent operation, so that a lookup of
-/// the request yields [`Lookup::Inconclusive`] instead of [`Lookup::NeverExecuted`].
+/// the request yields [`crate::Lookup::Inconclusive`] instead of [`crate::Lookup::NeverExecuted`].
 pub fn tag_idempotent_nonce(nonce: u64) -> u64 {
     (nonce & !u64::from(u32::MAX)) | u64::from(IDEMPOTENT_NONCE_TAG)
 }

@@ -27,7 +27,7 @@ pub(crate) type FundingFingerprint = Fingerprint;
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct AgentState {
     pub(crate) agent: Option<SettlementAgent>,
-    /// In the open business day, by [`FundingDirection`].
+    /// In the open business day, by [`wulan_types::FundingDirection`].
     pub(crate) daily_amounts: [u64; 2],
     pub(crate) daily_count: u32,
 }
