@@ -38,7 +38,7 @@ a round trip of 50 ms and one seed, p99 was:
 | `small-hosts`, 45,000/s | 295 ms | 299 ms |
 | `small-hosts`, 63,000/s | 1,073 ms | 338 ms |
 
-So two-core hosts have lost capacity, which `coded` has yet to make up.
+So two-core hosts have lost capacity, which `coded` has [only partly made up](batch-bytes.md#when-cpu-time-is-scarce).
 
 ## What went wrong
 
@@ -59,6 +59,38 @@ Single runs of four real processes on one saturated machine, with data on tmpfs:
 | A retention of 30 s at 5,000/s, for 180 s | 143 to 156 MB of history. The data directory held 273 to 432 MB, in steps of a 64 MiB log file. Its troughs rose from 273 to 299 MB, which was not traced. |
 | A disk wiped in that run | The margin was 1 again within 22 s, and all 900,843 requests were saved. |
 | One archive of four, lost with its member's disk after the retention | Nothing had been pruned, and 100 of 100 rows were read. |
+
+## Checks before release 0.5.0
+
+These are single runs of 833da7e5, on tmpfs, on a 32-core machine that was busy with other work.
+
+**Disk use.** `wulan lab run --retention-s 20` ran four replicas for 600 s at 4,000 referenced transfers of 1 KiB a second, with an emulated round trip of 20 ms. All 2,397,685 were saved.
+One replica's directory was sampled every 2 s:
+
+| Minute | 2 | 4 | 6 | 8 | 10 |
+|---|---|---|---|---|---|
+| Without snapshots, MiB | 365 to 444 | 429 to 431 | 432 to 438 | 428 to 430 | 430 to 434 |
+| The segments among that, at most | 118 | 111 | 115 | 111 | 113 |
+| Snapshots | 30 | 61 | 87 | 114 | 141 |
+
+So history is flat, but the directory is not: snapshots grow by about 60 bytes for each payment, the size of a reference record, and no reference expired in this run.
+That may also explain the rising troughs above. A first run was discarded, because a load average of 300 left its generator up to 124 s late.
+
+**Faults on real processes.** `tests/history/test_seeded.py` ran seed 7, with all archives but one in SeaweedFS:
+
+| Members | Policy | Debits and credits read back and proved |
+|---|---|---|
+| 4 | `learned` | A timeout; 17,796 in a second run |
+| 10 | `learned` | 14,886 |
+| 4 | `fixed:pbft:coded` | 22,140 |
+| 10 | `fixed:pbft:coded` | 34,462 |
+
+In the failed run, an emptied archive had restored blocks 1 to 3,504 of 5,442 when the test's 240 s ended, without an error and with a correct status. The load average was about 300,
+and a restore writes its segments of one second one at a time. So it was probably only slow, but the run kept no record of its progress.
+
+**Earlier reproductions.** Of 38 ported scripts of lost history and wrong statuses, 37 passed. One stopped at a precondition under the same load: it reads the margin once, and got 0. It passed when repeated.
+
+**Seeds.** 800,000 to 801,499 passed at 833da7e5, and 801,500 to 802,999 at cbbaa036.
 
 ## The detailed rules at bcc580e8
 

@@ -66,6 +66,9 @@ These were applied in the same way once the simulator [ran the storage crate](si
   compared each member's gaps with the shares that it had logged.
 - **The audit finds a missing sync without a crash.** It reads a copy of the disk that has lost all unsynced changes.
 
+At cbbaa036 these bugs were written anew and applied again. In the table's order, the lowest failing seeds were 1, 3, 5, 11, 58, 65, 6 and 406, and 3 for an unsynced snapshot chunk.
+The scrub's bug now skipped its files altogether. Without a bug, seeds 0 to 409 passed.
+
 ## Known failures and their tests
 
 Each failure has a test with a fixed schedule. The prefix of a name is its [module](../docs/testing.md).
