@@ -111,7 +111,7 @@ fn distant_lanes_stay_active_across_epochs() {
     let inactive: Vec<_> = epochs.map(|epoch| &epoch.inactive_lanes[..]).collect();
     assert!(inactive.len() > 2 && inactive.iter().all(|lanes| lanes.is_empty()), "{inactive:?}");
     let p99_ms = find_worst_p99(&outcome, 3..6);
-    assert!(p99_ms < 200.0 + 3.0 * MARGIN_MS, "{p99_ms}");
+    assert!(p99_ms < 200.0 + 2.0 * MARGIN_MS, "{p99_ms}");
 }
 
 #[test]
