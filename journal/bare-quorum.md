@@ -37,7 +37,18 @@ Before the crash those two were behind, and had shed their load. A bare quorum w
 A member cannot see this itself, since its input is as late as its output. So each owner compares its peers' delays in reporting deliveries. If no quorum is fast, it chooses other verifiers
 and tells the slow peers, which shed their load after f + 1 such reports. Without the condition on the quorum, members that delayed nobody shed theirs too.
 
-**No gain is measured.** The simulator's slow host only pauses, and had a p99 of 573 ms before and 565 after. On one idle machine, four of 31 replicas shared one core at 22,000 a second.
+31 processes on 20 cores of a busy machine, at 15,000 a second and 50 ms under `fixed:zyzzyva:coded`. Ten are killed, and from about then four survivors share one core.
+Three alternating runs, from 4 to 11 s after the kill. The newer build also has the fixes of B480 and B500, so the gain is not this change's alone.
+
+| | 833da7e5 | 894223a2 |
+|---|---|---|
+| Saved a second | 11,760; 13,532; 10,577 | 14,375; 14,424; 15,006 |
+| p99, ms | 8,520; 3,129; 6,259 | 1,860; 1,638; 1,606 |
+| Signatures that a slow member verifies a second | About 3,000 to 10,000 | Under 500 |
+
+The target of 1 s is missed there. The simulator's slow host only pauses, and showed no change: a p99 of 573 ms before and 565 after.
+
+Nor was there a gain on an idle machine at 22,000 a second, with the four on one core from the start.
 They were seconds behind before the crash, so both versions stalled for over 4 s until those had caught up, and then had a p99 of 11 s or more. That is 14 impaired members, which shedding cannot help.
 One run of each version there failed the lab's check, whose message was not kept. A similar run had failed because its exporting replica was still behind at the end.
 
