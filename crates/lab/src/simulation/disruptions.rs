@@ -6,10 +6,10 @@ use rand::RngExt;
 use wulan_types::ReplicaId;
 
 use super::machine::PendingCrash;
-use super::plan::{DisruptionKind, NEVER, Plan, Traffic};
+use super::plan::{DisruptionKind, NEVER, Plan};
 use super::queue::{MachineIndex, WorldEvent};
-use super::stage::Stage;
 use super::storage::{DiskCopy, StorageFault, end_storage_fault, start_storage_fault};
+use super::traffic::Traffic;
 use super::world::World;
 use crate::byzantine::FaultSet;
 use crate::records::FaultRecord;
@@ -232,19 +232,6 @@ impl Disruptions {
             }
         }
     }
-}
-
-/// Without a startup, a clock error from time 0 also covers the first batches, which precede the phases.
-pub(super) fn get_startup_skew(plan: &Plan, stage: &Stage, id: ReplicaId) -> i64 {
-    if !(plan.skips_startup && matches!(stage, Stage::Startup)) {
-        return 0;
-    }
-    let offsets =
-        plan.disruptions.iter().map(|disruption| match (disruption.start, &disruption.kind) {
-            (0, &DisruptionKind::ClockSkew { replica, offset_us }) if replica == id => offset_us,
-            _ => 0,
-        });
-    offsets.sum()
 }
 
 pub(super) fn schedule_disruptions(world: &mut World) {

@@ -11,8 +11,9 @@ use wulan_replica::{PeerMessage, Priority};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
 use super::hardware::Hardware;
-use super::plan::{Plan, Traffic};
+use super::plan::Plan;
 use super::rate_control::{Path, RateControl};
+use super::traffic::Traffic;
 use crate::scenario::{Link, Scenario};
 
 /// The expected wait for retransmissions that the real link's redundancy aims at.

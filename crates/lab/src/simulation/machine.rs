@@ -34,7 +34,7 @@ pub(super) struct Process {
     pub committee: Arc<wulan_types::Committee>,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
-    pub connections: BTreeMap<TerminalIndex, super::client_port::Connection>,
+    pub connections: BTreeMap<TerminalIndex, super::port_state::Connection>,
     pub port_monitor: wulan_replica::PortMonitor,
 }
 

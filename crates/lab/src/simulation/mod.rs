@@ -21,6 +21,7 @@ mod machine;
 mod operator;
 mod outcome;
 mod plan;
+mod port_state;
 mod progress;
 mod queue;
 mod rate_control;
@@ -35,23 +36,24 @@ mod stored_plans;
 mod sweep;
 mod terminals;
 mod thief;
+mod traffic;
 mod unused_keys;
 mod wire;
 mod world;
 
-pub use self::client_port::PortSettings;
 pub use command::{SimulateArguments, run_simulate, simulate_scenario};
 pub use hardware::{ClusterHardware, Hardware};
 pub use invariants::FirstProposal;
 pub use outcome::{Coverage, RunOutcome, run_plan, run_scripted_plan};
 pub use plan::{
     ChangeKind, Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan, PlannedChange,
-    Traffic,
 };
+pub use port_state::PortSettings;
 pub(crate) use queue::UNIX_START;
 pub use sampling::{SampleOptions, sample_plan};
 pub use script::Transit;
 pub use stability::Bounds;
 pub use storage::{FileClass, StorageFault, StorageSettings};
 pub use sweep::{Sweep, run_sweep};
-pub use thief::ThiefStrategy;
+pub use thief::strategy::ThiefStrategy;
+pub use traffic::Traffic;

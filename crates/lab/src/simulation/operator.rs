@@ -13,7 +13,7 @@ use super::check::{CheckResult, require};
 use super::plan::{ChangeKind, Plan, PlannedChange};
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START};
 use super::stage::Stage;
-use super::thief::MemberKey;
+use super::thief::strategy::MemberKey;
 use super::world::World;
 use crate::workload::TerminalIndex;
 

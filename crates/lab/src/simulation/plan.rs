@@ -6,14 +6,14 @@ use std::path::Path;
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
-use wulan_consensus::Message;
-use wulan_replica::{PeerMessage, ReplicaConfig};
-use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
+use wulan_replica::ReplicaConfig;
+use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND};
 
 use super::adversary::Strategy;
 use super::hardware::{ClusterHardware, Hardware};
 use super::storage::{StorageFault, StorageSettings};
-use super::thief::ThiefStrategy;
+use super::thief::strategy::ThiefStrategy;
+use super::traffic::Traffic;
 use crate::scenario::{Fault, Scenario};
 
 /// The end of a disruption that outlasts the healing.
@@ -193,56 +193,6 @@ pub enum DisruptionKind {
     TwinPartition {
         recipients: Vec<ReplicaId>,
     },
-}
-
-/// A class of messages.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Traffic {
-    All,
-    Consensus,
-    Proposals,
-    /// Votes and certificates of one kind.
-    Votes(VoteKind),
-    /// The reports of a view change.
-    ViewReports,
-    Batches,
-    Acks,
-    /// Plain and masked.
-    HeaderSignatures,
-    /// Blocks, batches and snapshots for a replica that is behind.
-    CatchUp,
-}
-
-impl Traffic {
-    /// Returns whether `message` is of this class.
-    pub fn contains_message(self, message: &PeerMessage) -> bool {
-        match (self, message) {
-            (Self::All, _)
-            | (Self::Consensus, PeerMessage::Consensus { .. })
-            | (Self::Batches, PeerMessage::Batch(_))
-            | (Self::Acks, PeerMessage::Mempool(_))
-            | (
-                Self::CatchUp,
-                PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_),
-            )
-            | (
-                Self::HeaderSignatures,
-                PeerMessage::HeaderSignature(_)
-                | PeerMessage::EarlyReceipt(wulan_replica::EarlyReceiptMessage::Signature(_)),
-            ) => true,
-            (_, PeerMessage::Consensus { message, .. }) => match message {
-                Message::Proposal(_) | Message::Block(_) | Message::Round(_) => {
-                    self == Self::Proposals
-                }
-                Message::Vote(vote) => self == Self::Votes(vote.value.kind),
-                Message::Certificate(certificate) => self == Self::Votes(certificate.kind),
-                Message::ViewChange(_) => self == Self::ViewReports,
-                _ => false,
-            },
-            _ => false,
-        }
-    }
 }
 
 impl From<Fault> for DisruptionKind {

@@ -14,7 +14,8 @@ use wulan_types::{
     SECOND, TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
 };
 
-use super::plan::{Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan, Traffic};
+use super::plan::{Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan};
+use super::traffic::Traffic;
 use crate::scenario::{
     FalsificationStrategy, Fault, FaultKind, FaultTargets, LinkOverride, Phase, Rate, Scenario,
     WorkloadMix,

@@ -19,7 +19,7 @@ use super::plan::{DisruptionKind, Plan};
 use super::queue::{EventQueue, MachineIndex, ProcessEvent, TerminalEvent, UNIX_START, WorldEvent};
 use super::stage::Stage;
 use super::storage::{CertifiedBlocks, Disk, HistoryCheck, PruningCheck};
-use super::thief::MemberKey;
+use super::thief::strategy::MemberKey;
 use crate::records::Observations;
 use crate::workload::{TerminalIndex, Workload};
 
@@ -35,7 +35,7 @@ pub(super) struct Counts {
     pub stops: Vec<(ReplicaId, String)>,
     pub forward_count: usize,
     pub hedge_count: usize,
-    pub port: super::client_port::PortCounts,
+    pub port: super::port_state::PortCounts,
     pub forgery_count: usize,
     pub suspension_count: usize,
     pub adversary_proposal_count: usize,
@@ -312,7 +312,7 @@ impl<'a> World<'a> {
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
             clock_offset_us: (UNIX_START + process.started_at) as i64
                 + machine.clock_skew_us
-                + super::disruptions::get_startup_skew(self.plan, &self.stage, machine.id),
+                + get_startup_skew(self.plan, &self.stage, machine.id),
             is_disk_full: statistics.is_disk_full,
             awaits_space: store.awaits_space(),
             scrub_age_s: statistics.history.scrub_age_s,
@@ -354,4 +354,17 @@ impl<'a> World<'a> {
     pub fn get_recovery_time(&self) -> Micros {
         self.queue.now.saturating_sub(self.started_at + self.plan.scenario.get_duration())
     }
+}
+
+/// Without a startup, a clock error from time 0 also covers the first batches, which precede the phases.
+pub(super) fn get_startup_skew(plan: &Plan, stage: &Stage, id: ReplicaId) -> i64 {
+    if !(plan.skips_startup && matches!(stage, Stage::Startup)) {
+        return 0;
+    }
+    let offsets =
+        plan.disruptions.iter().map(|disruption| match (disruption.start, &disruption.kind) {
+            (0, &DisruptionKind::ClockSkew { replica, offset_us }) if replica == id => offset_us,
+            _ => 0,
+        });
+    offsets.sum()
 }

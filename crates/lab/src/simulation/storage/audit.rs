@@ -2,31 +2,14 @@
 
 use std::cell::OnceCell;
 use std::collections::HashSet;
-use std::sync::Arc;
 
 use wulan_storage::HistoryDirectory;
-use wulan_storage::history::{HistoryReader, Segment, SegmentFile, StoredBlock};
+use wulan_storage::history::{HistoryReader, StoredBlock};
 use wulan_types::{Batch, BatchForm, Committee, Height, mark_coverage};
 
-use super::disk::Disk;
-use super::settings::{DATA_DIRECTORY, FileClass};
+use super::disk::inspect_disk;
 use crate::simulation::machine::Machine;
 use crate::simulation::queue::MachineIndex;
-
-/// Opens a copy of `disk`, or of what a power loss would leave of it.
-pub(super) fn inspect_disk(disk: &Disk, loses_power: bool) -> Option<HistoryDirectory> {
-    let copy = disk.file_system.create_copy();
-    if loses_power {
-        copy.lose_power(1.0);
-    }
-    HistoryDirectory::open_on_file_system(Arc::new(copy), DATA_DIRECTORY.as_ref(), true).ok()
-}
-
-pub(super) fn list_sealed_segments(disk: &Disk) -> Vec<Segment> {
-    let paths = disk.file_system.list_files(&FileClass::Segments.get_path());
-    let files = paths.iter().filter_map(|path| Segment::parse_name(path.file_name()?.to_str()?));
-    files.filter(|&(_, file)| file == SegmentFile::Blocks).map(|(segment, _)| segment).collect()
-}
 
 /// What a member lacks of one block.
 pub(super) enum MissingPart<'a> {

@@ -8,15 +8,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{Job, JobResult};
 use wulan_storage::file_system::{Damage, FileSystem, SimulatedFileSystem};
-use wulan_storage::history::{HistoryReader, HistoryStore};
-use wulan_storage::{Recovery, SteppedLog, Storage, StorageError};
+use wulan_storage::history::{HistoryReader, HistoryStore, Segment, SegmentFile};
+use wulan_storage::{HistoryDirectory, Recovery, SteppedLog, Storage, StorageError};
 use wulan_types::{
     Digest, KeyHistory, Micros, Record, ReplicaId, SnapshotCertificate, mark_coverage,
 };
 
-use super::audit::inspect_disk;
 use super::model::{CertifiedBlocks, DiskModel};
-use super::settings::{DATA_DIRECTORY, MARKER_FILE, StorageSettings};
+use super::settings::{DATA_DIRECTORY, FileClass, MARKER_FILE, StorageSettings};
 use crate::simulation::check::{CheckResult, require};
 
 /// Bounds the background work of one interval.
@@ -322,4 +321,19 @@ impl Disk {
         self.file_system.set_read_error_fraction(fraction);
         self.has_read_errors = fraction > 0.0;
     }
+}
+
+/// Opens a copy of `disk`, or of what a power loss would leave of it.
+pub(super) fn inspect_disk(disk: &Disk, loses_power: bool) -> Option<HistoryDirectory> {
+    let copy = disk.file_system.create_copy();
+    if loses_power {
+        copy.lose_power(1.0);
+    }
+    HistoryDirectory::open_on_file_system(Arc::new(copy), DATA_DIRECTORY.as_ref(), true).ok()
+}
+
+pub(super) fn list_sealed_segments(disk: &Disk) -> Vec<Segment> {
+    let paths = disk.file_system.list_files(&FileClass::Segments.get_path());
+    let files = paths.iter().filter_map(|path| Segment::parse_name(path.file_name()?.to_str()?));
+    files.filter(|&(_, file)| file == SegmentFile::Blocks).map(|(segment, _)| segment).collect()
 }

@@ -3,7 +3,7 @@
 use rand::seq::{IndexedRandom, SliceRandom};
 use wulan_storage::file_system::Damage;
 
-use super::audit::inspect_disk;
+use super::disk::inspect_disk;
 use super::settings::{FileClass, StorageFault};
 use crate::simulation::queue::MachineIndex;
 use crate::simulation::world::World;

@@ -11,7 +11,8 @@ use wulan_types::{
     mark_coverage,
 };
 
-use super::audit::{Audit, MissingPart, list_sealed_segments};
+use super::audit::{Audit, MissingPart};
+use super::disk::list_sealed_segments;
 use super::model::CertifiedBlocks;
 use super::pruning_check::PruningCheck;
 use crate::simulation::check::{CheckResult, require};

@@ -1,6 +1,7 @@
 //! The production storage code on simulated disks: its driver, its faults and its invariants.
 
 mod archive;
+mod archive_steps;
 mod audit;
 mod disk;
 mod faults;
@@ -9,7 +10,8 @@ mod model;
 mod pruning_check;
 mod settings;
 
-pub(super) use archive::{Archive, run_archive};
+pub(super) use archive::Archive;
+pub(super) use archive_steps::run_archive;
 pub(super) use disk::{Disk, DiskCopy, RecoveredState, StartError};
 pub(super) use faults::{end_storage_fault, start_storage_fault};
 pub(super) use history_check::HistoryCheck;

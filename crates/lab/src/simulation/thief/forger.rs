@@ -13,7 +13,7 @@ use wulan_types::{
     compute_summary_digest, get_incarnation, testing,
 };
 
-use super::MemberKey;
+use super::strategy::MemberKey;
 use crate::simulation::queue::{MachineIndex, UNIX_START};
 use crate::simulation::world::World;
 

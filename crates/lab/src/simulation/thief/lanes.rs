@@ -13,7 +13,8 @@ use wulan_types::{
 };
 
 use super::forger::{FORGED_POSITION_STRIDE, Forger, Subject, create_keyring};
-use super::{MemberKey, Thief, list_receivers};
+use super::strategy::MemberKey;
+use super::{Thief, list_receivers};
 use crate::simulation::queue::{MachineIndex, UNIX_START};
 use crate::simulation::world::World;
 

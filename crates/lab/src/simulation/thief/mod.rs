@@ -6,15 +6,15 @@ mod consensus;
 mod forger;
 mod lanes;
 mod messages;
+pub(crate) mod strategy;
 
 use std::rc::Rc;
 
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use serde::{Deserialize, Serialize};
 use wulan_replica::{PeerMessage, PeerMessageKind};
-use wulan_types::{MILLISECOND, Micros, Recipients, ReplicaId};
+use wulan_types::{MILLISECOND, Micros, Recipients};
 
 use self::forger::{Forger, Subject};
 use self::lanes::LaneWriter;
@@ -23,45 +23,11 @@ use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent};
 use super::wire::Transcoder;
 use super::world::World;
+use strategy::{MemberKey, ThiefStrategy};
 
 const MAX_DELIVERY_DELAY: Micros = 50 * MILLISECOND;
 /// The most epochs by which a message is early, unless it is for a time that no run reaches.
 const MAX_LEAD: u64 = 48;
-
-/// What the thief does in one run.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct ThiefStrategy {
-    /// Whether it holds the keys of all Byzantine members and all retired keys, and not only those
-    /// of a [`super::ChangeKind::Theft`].
-    pub holds_all_faulty_keys: bool,
-    /// The probability that a run uses a kind of message. Some kinds get their sender ignored,
-    /// which would hide the effect of the others.
-    pub kind_fraction: f64,
-    /// How many messages each key sends in 50 ms.
-    pub messages_per_round: usize,
-    /// If set, the thief writes its members' lanes in place of their processes. This many correct
-    /// replicas get the full form of each batch.
-    pub full_form_count: Option<usize>,
-}
-
-impl Default for ThiefStrategy {
-    fn default() -> Self {
-        Self {
-            holds_all_faulty_keys: false,
-            kind_fraction: 1.0,
-            messages_per_round: 6,
-            full_form_count: None,
-        }
-    }
-}
-
-/// One generation of a member's signing and transport keys.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct MemberKey {
-    pub member: ReplicaId,
-    pub index: u32,
-}
 
 pub(super) struct Thief {
     strategy: ThiefStrategy,
