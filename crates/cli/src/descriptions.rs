@@ -218,7 +218,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         }
         ConsortiumAction::UpdateAgents(updates) => crate::descriptions::describe_updates(updates),
         ConsortiumAction::SetCalendar(calendar) => {
-            crate::calendar::describe_calendar(calendar.as_ref())
+            crate::admin::calendar::describe_calendar(calendar.as_ref())
         }
         ConsortiumAction::SetSettlementAgent(Some(SettlementAgent { key, daily_limit })) => {
             format!(

@@ -1,42 +1,15 @@
 //! The `wulan` command.
 
 mod admin;
-mod admin_key;
-mod agents;
-mod archive;
-mod audit;
-mod calendar;
-mod currency;
+mod cluster;
 mod descriptions;
-mod encryption;
-mod feed;
 mod files;
-mod gateway;
-mod liquidity;
-mod members;
+mod history;
 mod output;
 mod parsers;
-mod participants;
-mod payment_file;
-mod positions;
-mod proposals;
-mod queries;
-mod recalls;
+mod payments;
 mod receipts;
-mod reference_search;
-mod references;
-mod reservations;
-mod retention;
-mod returns;
-mod setup;
-mod statement;
-mod status;
-mod stored_history;
-mod tables;
 mod terminal;
-mod testnet;
-mod token;
-mod transfer;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -45,7 +18,11 @@ use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
 use wulan_types::{FundingDirection, ReturnReason};
 
+use crate::admin::{agents, currency, liquidity, members, participants};
+use crate::cluster::{encryption, setup, status, testnet};
+use crate::history::{archive, audit, positions, queries, reference_search, statement};
 use crate::output::{EXIT_CODE_HELP, Exit, Printer};
+use crate::payments::{gateway, recalls, reservations, returns, transfer};
 
 /// Freed memory stays with the process. Each page that the kernel gets back would cost a page
 /// fault in the next burst. See `journal/memory-reserve.md`.
@@ -144,7 +121,7 @@ enum Command {
     RebuildStatement(statement::RebuildArguments),
     /// Administer a bank's accounts and terminals, or the consortium
     #[command(subcommand)]
-    Admin(admin::AdminCommand),
+    Admin(admin::commands::AdminCommand),
     /// Run scenarios with faults, and check their histories
     #[command(subcommand)]
     Lab(wulan_lab::LabCommand),
@@ -217,7 +194,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Explain(arguments) => audit::run_explain(arguments, printer),
         Command::Audit(arguments) => audit::run_audit(arguments, printer),
         Command::FindPayment(arguments) => reference_search::run_find_payment(arguments, printer),
-        Command::Admin(command) => run_async(admin::run_admin(command, printer)),
+        Command::Admin(command) => run_async(admin::commands::run_admin(command, printer)),
     };
     exit.map(ExitCode::from)
 }

@@ -1,0 +1,75 @@
+//! `audit` and `explain`. They read a member's data directory and archive, also while it runs, and
+//! trust only the genesis: later keys come with certified changes.
+
+mod checkpoint;
+mod decisions;
+mod explain;
+mod parts;
+mod pass;
+mod payloads;
+mod report;
+mod signatures;
+mod snapshots;
+
+use std::path::PathBuf;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use clap::Args;
+
+use self::checkpoint::Checkpoint;
+pub use self::explain::{ExplainArguments, run_explain};
+use self::pass::Audit;
+use crate::files::replace_json_file;
+use crate::history::stored_history::SourceArguments;
+use crate::output::{Exit, Printer};
+
+/// Each pass reads the log and verifies the snapshots again.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+
+#[derive(Args)]
+pub struct AuditArguments {
+    /// Record the verified heights in this file, and skip those that it has
+    #[arg(long, value_name = "FILE")]
+    state: Option<PathBuf>,
+    /// Keep verifying new blocks, and print each new result, until a violation or Ctrl-C
+    #[arg(long)]
+    follow: bool,
+    #[command(flatten)]
+    source: SourceArguments,
+}
+
+pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
+    let AuditArguments { state, follow, source } = arguments;
+    let mut checkpoint = state.as_deref().map(Checkpoint::read_file).transpose()?.flatten();
+    if let Some(Checkpoint { totals, .. }) = &checkpoint {
+        printer.print_note(&format!("Continuing after height {}.", totals.last_height));
+    }
+    let mut printed_heights = None;
+    loop {
+        let history = source.open_history()?;
+        let (mut audit, mut reported_at) = (Audit::new(&history), Instant::now());
+        checkpoint.clone().map(|checkpoint| audit.resume_from(checkpoint)).transpose()?;
+        let result = audit.check_history(|latest| {
+            if let Some(Err(error)) = state.as_ref().map(|path| replace_json_file(path, &latest)) {
+                printer.report_write_failure(&error);
+            }
+            if reported_at.elapsed() >= PROGRESS_INTERVAL {
+                let (height, last_height) =
+                    (latest.totals.last_height, history.get_stored_height());
+                printer.print_note(&format!("Verified up to height {height} of {last_height}."));
+                reported_at = Instant::now();
+            }
+            checkpoint = Some(latest);
+        });
+        if result.is_err() || printed_heights.as_ref() != Some(&audit.verified_heights) {
+            let exit = audit.totals.print_verdict(result, printer);
+            if !follow || exit == Exit::Invalid || printer.has_output_failed() {
+                return Ok(exit);
+            }
+        }
+        printed_heights = Some(audit.verified_heights);
+        std::thread::sleep(FOLLOW_INTERVAL);
+    }
+}

@@ -1,0 +1,202 @@
+//! `transfer --file`: the command line of [`wulan_payment_file`].
+
+mod report;
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use wulan_migration::{OldRunOptions, continue_old_run};
+use wulan_node::TerminationSignals;
+use wulan_payment_file::iso20022::{AccountMap, read_message};
+use wulan_payment_file::{
+    AmountFormat, ClusterLedger, CsvOptions, ListOptions, OutputFiles, OutputPaths, PaymentList,
+    Plan, Progress, RunError, archive_stale_report, read_csv,
+};
+
+use crate::output::{Exit, Printer};
+use crate::terminal::{Terminal, TerminalArguments};
+
+/// The threads that send requests and verify receipts.
+const WORKER_COUNT: usize = 4;
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
+
+#[derive(Args)]
+#[command(next_help_heading = "Many payments")]
+pub struct FileArguments {
+    /// Pay a CSV, or a pacs.008, pacs.009 or pacs.004 that ends in .xml. A CSV has the lines `list,UNIQUE-NAME` and
+    /// `date,YYYY-MM-DD`, then the columns from, to, amount, and optionally reference, remittance and
+    /// currency. No rerun or copy pays a row twice. Results go to FILE.results.csv
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "reference", "receipt"])]
+    pub file: Option<PathBuf>,
+    /// Read --file as ISO 20022, and write FILE.pacs.002.xml. This CSV has the columns identifier
+    /// (a BIC or an IBAN) and account, and prevails over the ledger's directory
+    #[arg(long, value_name = "FILE", conflicts_with = "from")]
+    account_map: Option<PathBuf>,
+    /// How the file writes 123456 minor units, such as 1,234.56 or 1.234,56 [default: digits only]
+    #[arg(long, value_name = "EXAMPLE", conflicts_with = "from")]
+    amount_format: Option<AmountFormat>,
+    /// Pay nothing unless the file has this many rows
+    #[arg(long, value_name = "COUNT", conflicts_with = "from")]
+    expected_count: Option<usize>,
+    /// Pay nothing unless the amounts have this sum, written in the file's format
+    #[arg(long, value_name = "AMOUNT", conflicts_with = "from")]
+    expected_total: Option<String>,
+    /// Pay every row whatever this column says. Needed for each filled column that is not sent
+    #[arg(long, value_name = "NAME", conflicts_with = "from")]
+    ignore_column: Vec<String>,
+    /// Finish the CSV that a release before 0.5.0 began, whose results or journal are beside it
+    #[arg(long, conflicts_with = "from")]
+    continue_old_run: bool,
+    /// Print which rows a real run would pay, skip or reject, and send no request
+    #[arg(long, conflicts_with = "from")]
+    dry_run: bool,
+}
+
+impl FileArguments {
+    async fn read_list(
+        &self,
+        path: &Path,
+        terminal: &TerminalArguments,
+    ) -> Result<PaymentList, RunError> {
+        let is_xml =
+            path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml"));
+        if !is_xml && self.account_map.is_none() {
+            let known_count = terminal.genesis.open_cluster()?.count_banks();
+            let list = self.read_csv_file(path, known_count);
+            // A row may name a bank that has joined since the stored list.
+            if list.is_err() && self.read_csv_file(path, wulan_types::MAX_BANK_COUNT).is_ok() {
+                let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
+                _ = tokio::time::timeout(
+                    crate::admin::members::PARTICIPANTS_TIMEOUT,
+                    client.read_participants(),
+                )
+                .await;
+                return Ok(self.read_csv_file(path, cluster.count_banks())?);
+            }
+            return Ok(list?);
+        }
+        self.check_message_options()?;
+        if !self.dry_run {
+            archive_stale_report(path)?;
+        }
+        let account_map =
+            self.account_map.as_deref().map(AccountMap::read_file).transpose()?.unwrap_or_default();
+        let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
+        let file = File::open(OutputPaths::new(path)?.input).context("cannot open it")?;
+        read_message(&ClusterLedger { client, cluster }, file, &account_map).await
+    }
+
+    fn check_message_options(&self) -> Result<()> {
+        let Self {
+            amount_format,
+            expected_count,
+            expected_total,
+            ignore_column,
+            continue_old_run,
+            ..
+        } = self;
+        ensure!(
+            amount_format.is_none()
+                && expected_count.is_none()
+                && expected_total.is_none()
+                && ignore_column.is_empty()
+                && !continue_old_run,
+            "--amount-format, --expected-count, --expected-total, --ignore-column and --continue-old-run apply only to a CSV"
+        );
+        Ok(())
+    }
+
+    fn read_csv_file(&self, path: &Path, bank_count: usize) -> Result<PaymentList> {
+        ensure!(
+            path.metadata()?.is_file(),
+            "--file must be a regular file, because its results go beside it"
+        );
+        let amount_format = self.amount_format.unwrap_or_default();
+        let expected_total =
+            self.expected_total.as_ref().map(|text| amount_format.parse_amount(text));
+        let list_options = ListOptions {
+            bank_count,
+            expected_count: self.expected_count,
+            expected_total: expected_total.transpose().context("--expected-total")?,
+        };
+        let options = CsvOptions { amount_format, ignored_columns: self.ignore_column.clone() };
+        read_csv(File::open(path)?, &options, &list_options)
+    }
+
+    async fn read_plan(
+        &self,
+        ledger: &ClusterLedger,
+        path: &Path,
+        list: PaymentList,
+    ) -> Result<Plan, RunError> {
+        let mut plan = Plan::read_statuses(ledger, list).await?;
+        let options =
+            OldRunOptions { is_confirmed: self.continue_old_run, is_dry_run: self.dry_run };
+        continue_old_run(ledger, path, &mut plan, options).await?;
+        Ok(plan)
+    }
+
+    async fn pay_list(
+        &self,
+        ledger: ClusterLedger,
+        path: &Path,
+        list: PaymentList,
+        printer: Printer,
+    ) -> Result<Exit, RunError> {
+        if self.dry_run {
+            let plan = self.read_plan(&ledger, path, list).await?;
+            return Ok(report::print_plan(
+                &plan.list,
+                &plan.preview_results(&ledger).await?,
+                printer,
+            ));
+        }
+        let style = ProgressStyle::with_template("Paying {wide_bar} {human_pos}/{human_len} {eta}")
+            .context("invalid progress template")?;
+        let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
+        let report_progress = |progress| match progress {
+            Progress::WaitingForLock => printer.print_note("waiting for another run of this file"),
+            Progress::Paying { finished_count, row_count } => {
+                if bar.length() == Some(0) {
+                    bar.set_length(row_count as u64);
+                }
+                bar.set_position(finished_count as u64);
+            }
+        };
+        let files = OutputFiles::lock_path(path, &report_progress).await?;
+        let plan = self.read_plan(&ledger, path, list).await?;
+        files.archive_outdated_files(&plan)?;
+        let mut signals =
+            TerminationSignals::install_handlers().context("cannot install the signal handlers")?;
+        // The first signal drops `signals`, so a second one ends the process at once.
+        let interrupt = async move { signals.wait_for_signal().await };
+        let report = plan.pay_rows(&ledger, interrupt, &report_progress).await?;
+        bar.finish_and_clear();
+        Ok(report::print_summary(&report, &files.write_files(&report), printer))
+    }
+}
+
+pub fn run_file_transfer(
+    path: &Path,
+    arguments: &FileArguments,
+    terminal_arguments: &TerminalArguments,
+    printer: Printer,
+) -> Result<Exit> {
+    let context = format!("cannot pay {}", path.display());
+    let pay_file = async {
+        let list = arguments.read_list(path, terminal_arguments).await?;
+        let Terminal { client, cluster, .. } =
+            terminal_arguments.create_terminal(Some(list.get_bank()))?;
+        arguments.pay_list(ClusterLedger { client, cluster }, path, list, printer).await
+    };
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;
+    let result = runtime.block_on(pay_file);
+    // A token may still be signing requests that will not be sent.
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result.or_else(|error| report::print_failure(error, context, printer))
+}
