@@ -101,8 +101,10 @@ def start_gateway(
 
 
 @contextlib.contextmanager
-def run_gateway(network: LocalCluster, *options: object, bank: int = 0) -> Iterator[str]:
-    """Yield the URL of a further gateway, and check that it stops cleanly."""
+def run_gateway_process(
+    network: LocalCluster, *options: object, bank: int = 0
+) -> Iterator[tuple[str, subprocess.Popen]]:
+    """Yield the URL and the process of a further gateway, and check that it stops cleanly."""
     port, key_path = find_free_port(), network.directory / f"bank-{bank}/terminal.key"
 
     def is_listening() -> bool:
@@ -113,7 +115,13 @@ def run_gateway(network: LocalCluster, *options: object, bank: int = 0) -> Itera
     with start_gateway(network, key_path, port, *options) as process:
         try:
             wait_until(is_listening)
-            yield f"//127.0.0.1:{port}"
+            yield f"//127.0.0.1:{port}", process
         finally:
             process.terminate()
     assert process.returncode == 0
+
+
+@contextlib.contextmanager
+def run_gateway(network: LocalCluster, *options: object, bank: int = 0) -> Iterator[str]:
+    with run_gateway_process(network, *options, bank=bank) as (url, _):
+        yield url

@@ -5,6 +5,8 @@ import hashlib
 import json
 import re
 
+import pytest
+from hub import Hub
 from iso_messages import ACCOUNT_MAP, format_pacs_004, format_pacs_008
 from local_cluster import create_cluster, run_cluster, wait_until
 from payment_lists import TODAY, list_results, pay_file, read_results, write_list
@@ -135,6 +137,34 @@ def test_retries_settle_once_under_any_keys_and_leave_no_plaintext(tmp_path):
     assert (
         find_traces(network, [trace for own in encrypted for trace in own.list_traces()]) == set()
     )
+
+
+@pytest.mark.parametrize("replication", ["full", "coded"])
+def test_no_disk_archive_or_debug_log_has_a_remittance(tmp_path, monkeypatch, replication):
+    monkeypatch.setenv("WULAN_LOG", "debug")
+    directory, policy = tmp_path / "cluster", f"fixed:pbft:{replication}"
+    retention = {"duration_s": 86_400, "max_segment_duration_s": 1}
+    create_cluster(directory, False, currency=CURRENCY, retention=retention, policy=policy)
+    # Each text is repeated, so that every data shard would hold a whole copy.
+    control, *secrets = (f"IBAN DE89370400440532013000 of customer {index}" for index in range(3))
+    with run_cluster(directory) as network:
+        pay_text(network.create_client(), "1-1", control * 40)
+        require_encryption(network, tmp_path)
+        wait_for_directories(network)
+    with run_cluster(directory, has_gateways=True) as network:
+        pay_text(network.create_client(), "1-1", secrets[0] * 40, reference="SECRET")
+        payer, payee = map(Hub, network.gateway_urls[:2])
+        assert payer.read_statuses(format_pacs_008((1, "1", secrets[1] * 3))) == ["ACSC"]
+        payee.find_event("payment", secrets[1])
+        texts = [row.remittance.decode() for row in read_rows(network.create_client(1), "1-1")]
+        assert texts[:2] == [control * 40, secrets[0] * 40]
+        wait_for_archives(network)
+    assert {"bank-1/data", "bank-1/archive"} <= find_traces(network, [control.encode()])
+    log_paths = {f"bank-{bank}/replica.log" for bank in range(4)}
+    assert log_paths <= find_traces(network, [b"DEBUG"])
+    for secret in map(str.encode, secrets):
+        traces = [secret, secret.hex().encode(), str(list(secret)).strip("[]").encode()]
+        assert find_traces(network, traces) == set()
 
 
 def test_a_list_id_protects_rows_that_were_paid_under_different_tag_keys(network, tmp_path):

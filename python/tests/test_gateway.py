@@ -6,6 +6,7 @@ import ipaddress
 import json
 import os
 import re
+import signal
 import ssl
 import subprocess
 from pathlib import Path
@@ -15,7 +16,7 @@ import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
-from hub import Hub, format_followup, run_gateway, start_gateway
+from hub import Hub, format_followup, run_gateway, run_gateway_process, start_gateway
 from iso_messages import (
     BICS,
     IBAN,
@@ -421,6 +422,29 @@ def test_only_a_hub_with_a_certificate_can_call(network, tmp_path):
             else:
                 with pytest.raises(OSError):
                     Hub(url, context).read_statuses(format_pacs_008((230, "2")))
+
+
+def test_sighup_replaces_the_authority_of_the_hubs(network, tmp_path):
+    server, old, new = (write_identity(tmp_path / f"{n}.pem") for n in ("server", "old", "new"))
+    authority_path = tmp_path / "authority.pem"
+    authority_path.write_text(old.read_text())
+    options = ["--tls-certificate", server, "--tls-key", server, "--client-ca", authority_path]
+    with run_gateway_process(network, *options) as (url, gateway):
+
+        def is_admitted(identity):
+            context = ssl.create_default_context(cafile=server)
+            context.load_cert_chain(identity)
+            try:
+                with Hub(url, context).send_call("/openapi.yaml") as response:
+                    return response.status == 200
+            except OSError:
+                return False
+
+        assert (is_admitted(old), is_admitted(new)) == (True, False)
+        authority_path.write_text(new.read_text())
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: is_admitted(new))
+        assert not is_admitted(old)
 
 
 def test_a_gateway_with_unsafe_or_unusable_options_ends(network, tmp_path, capfd):
