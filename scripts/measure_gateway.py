@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
-"""Measures two gateways beside a lab run of four replicas.
+"""Measures two gateways with mutual TLS beside a lab run of four replicas.
 
-Needs `cargo build --release --bins --example hub_load`, and at least 12 cores. Both gateways share
-the last 8. The lab's terminals belong to the payer's bank, and show the latency without a gateway.
+Needs `cargo build --release --bins --example hub_load`, `openssl`, and at least 12 cores. Both
+gateways share the last 8. The lab's terminals belong to the payer's bank, and show the latency
+without a gateway.
 """
 
 import argparse
@@ -45,11 +46,13 @@ class Run:
         self.genesis_path = directory / "wulan-lab-host-0/replica-0/genesis.json"
         self.cores = sorted(os.sched_getaffinity(0))
 
-    def start_process(self, command: list[object], is_gateway: bool = False) -> subprocess.Popen:
+    def start_process(
+        self, command: list[object], is_gateway: bool = False
+    ) -> subprocess.Popen[bytes]:
         count = len(self.cores) - GATEWAY_CORE_COUNT
         cores = ",".join(map(str, self.cores[count:] if is_gateway else self.cores[:count]))
-        command = ["taskset", "-c", cores, *map(str, command)]
-        process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        arguments = ["taskset", "-c", cores, *map(str, command)]
+        process = subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.terminate)
         return process
@@ -64,8 +67,15 @@ class Run:
         path.write_text(f"{prefix}{hashlib.sha256(seed).hexdigest()}\n")
         return path
 
+    def create_certificate(self, name: str) -> None:
+        command = ["openssl", "req", "-x509", "-newkey", "ec", "-nodes", "-subj", f"/CN={name}"]
+        command += ["-pkeyopt", "ec_paramgen_curve:P-256", "-keyout", f"{name}.key"]
+        command += ["-addext", "subjectAltName=IP:127.0.0.1", "-out", f"{name}.pem"]
+        command += ["-addext", "basicConstraints=critical,CA:FALSE"]
+        subprocess.run(command, cwd=self.directory, check=True, capture_output=True)
+
     def run_admin(self, bank: int, *arguments: object) -> None:
-        command = [BUILD_DIRECTORY / "wulan", "admin", *arguments]
+        command = [f"{BUILD_DIRECTORY}/wulan", "admin", *map(str, arguments)]
         environment = {
             "WULAN_GENESIS": self.genesis_path,
             "WULAN_KEY": self.write_key("admin", bank),
@@ -79,7 +89,7 @@ class Run:
             self.run_admin(bank, "approve", proposal, "--output", approval)
         self.run_admin(0, "submit", proposal, *approvals)
 
-    def start_lab(self, round_trip_ms: int, duration_s: int) -> subprocess.Popen:
+    def start_lab(self, round_trip_ms: int, duration_s: int) -> subprocess.Popen[bytes]:
         phases = [("setup", SETUP_S + RAMP_S), ("load", duration_s), ("end", 3)]
         path = self.directory / "scenario.toml"
         template = '[[phase]]\nname = "{}"\nduration_s = {}\nrate = 1000\nrtt_ms = {}\n'
@@ -92,9 +102,11 @@ class Run:
             time.sleep(0.05)
         return lab
 
-    def start_gateway(self, bank: int) -> subprocess.Popen:
+    def start_gateway(self, bank: int) -> subprocess.Popen[bytes]:
         command = [BUILD_DIRECTORY / "wulan", "gateway", "--genesis", self.genesis_path]
-        command += ["--without-tls", "--listen", GATEWAY_ADDRESSES[bank]]
+        command += ["--listen", GATEWAY_ADDRESSES[bank], "--client-ca", self.directory / "hub.pem"]
+        command += ["--tls-certificate", self.directory / "gateway.pem"]
+        command += ["--tls-key", self.directory / "gateway.key"]
         command += ["--key", self.write_key("terminal", bank)]
         for role in ("reading", "tag"):
             command += [f"--{role}-key", self.write_key(role, bank, f"{role}-key ")]
@@ -111,7 +123,7 @@ def has_executed_request() -> bool:
     return False
 
 
-def read_cpu_seconds(process: subprocess.Popen) -> float:
+def read_cpu_seconds(process: subprocess.Popen[bytes]) -> float:
     fields = Path(f"/proc/{process.pid}/stat").read_text().rsplit(")", 1)[1].split()
     return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
 
@@ -122,9 +134,11 @@ def measure_rate(run: Run, options: argparse.Namespace) -> None:
     run.submit_proposal("agents", "--set", "AAAADEFF=0-5", "--set", "BBBBFRPP=1-0")
     if options.with_acceptance:
         run.run_admin(1, "require-acceptance", "--accounts", "1-0")
+    for name in ("gateway", "hub"):
+        run.create_certificate(name)
     gateways = [run.start_gateway(bank) for bank in (0, 1)]
     time.sleep(max(0.5, started_at + SETUP_S - time.monotonic()))
-    arguments = [*GATEWAY_ADDRESSES, options.rate, options.duration_s]
+    arguments = [*GATEWAY_ADDRESSES, options.rate, options.duration_s, run.directory]
     hub = run.start_process([BUILD_DIRECTORY / "examples/hub_load", *arguments])
     print(hub.communicate()[0].decode(), end="")
     if hub.returncode:

@@ -1,55 +1,28 @@
-//! Loads two gateways like a pair of hubs: `hub_load PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS`.
+//! Loads two gateways like a pair of hubs:
+//! `hub_load PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY`.
 //!
-//! It sends single instant payments from `AAAADEFF` to `BBBBFRPP` at Poisson times, without TLS, and
-//! accepts any reservation. Latencies count from when a payment was due. It fails unless every payment
+//! It sends single instant payments from `AAAADEFF` to `BBBBFRPP` at Poisson times, over mutual TLS,
+//! and accepts any reservation. Latencies count from when a payment was due. It fails unless every payment
 //! gets `ACSC` and exactly one event.
 
+mod pool;
+
 use std::collections::HashMap;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use parking_lot::Mutex;
-use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
-use tokio::net::TcpStream;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::task::JoinSet;
+
+use self::pool::ConnectionPool;
 
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd";
 /// The load rises linearly for this long, while the connections open. It is not measured.
 const RAMP_DURATION: Duration = Duration::from_secs(3);
 const EVENT_TIMEOUT: Duration = Duration::from_secs(20);
-
-struct ConnectionPool {
-    address: SocketAddr,
-    idle_streams: Mutex<Vec<BufReader<TcpStream>>>,
-}
-
-impl ConnectionPool {
-    async fn post_message(&self, message: &str) -> Result<String> {
-        let idle_stream = self.idle_streams.lock().pop();
-        let mut stream = match idle_stream {
-            Some(stream) => stream,
-            None => BufReader::with_capacity(2048, TcpStream::connect(self.address).await?),
-        };
-        let call = format!(
-            "POST /messages HTTP/1.1\r\nHost: localhost\r\nContent-Length: {}\r\n\r\n{message}",
-            message.len()
-        );
-        stream.write_all(call.as_bytes()).await?;
-        let mut head = String::new();
-        while !head.ends_with("\r\n\r\n") {
-            ensure!(stream.read_line(&mut head).await? > 0, "the gateway closed the connection");
-        }
-        let mut body = vec![0; find_between(&head, "content-length: ", "\r")?.parse()?];
-        stream.read_exact(&mut body).await?;
-        if !head.contains("connection: close") {
-            self.idle_streams.lock().push(stream);
-        }
-        Ok(String::from_utf8(body)?)
-    }
-}
 
 fn find_between<'a>(text: &'a str, start: &str, end: &str) -> Result<&'a str> {
     let rest = text.split_once(start).and_then(|(_, rest)| rest.split_once(end));
@@ -95,9 +68,10 @@ fn format_acceptance(uetr: &str, position: &str) -> String {
 type Arrivals = Mutex<HashMap<String, Instant>>;
 
 async fn read_events(payee: Arc<ConnectionPool>, arrivals: Arc<Arrivals>) -> Result<()> {
-    let mut stream = BufReader::with_capacity(1 << 20, TcpStream::connect(payee.address).await?);
+    let mut stream = BufReader::with_capacity(1 << 20, payee.open_stream().await?);
     // Version 1.0 has no chunks.
     stream.write_all(b"GET /events HTTP/1.0\r\n\r\n").await?;
+    stream.flush().await?;
     let mut line = String::new();
     while stream.read_line(&mut line).await? > 0 {
         if line.contains(" content=\"message\"") {
@@ -161,19 +135,18 @@ async fn send_payments(
     Ok(payments)
 }
 
-#[tokio::main(worker_threads = 3)]
+#[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let [_, payer, payee, rate, seconds] = &Vec::from_iter(std::env::args())[..] else {
-        bail!("expected PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS");
+    let [_, payer, payee, rate, seconds, tls_directory] = &Vec::from_iter(std::env::args())[..]
+    else {
+        bail!("expected PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY");
     };
     // The table of open files must not grow during the measurement.
     let last_descriptor = wulan_node::raise_file_limit().min(65_536) - 1;
     rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor as i32)?;
-    let create_pool = |text: &str| {
-        anyhow::Ok(Arc::new(ConnectionPool {
-            address: text.parse()?,
-            idle_streams: Mutex::default(),
-        }))
+    let create_pool = |address: &str| {
+        let pool = ConnectionPool::new(address.parse()?, tls_directory.as_ref())?;
+        anyhow::Ok(Arc::new(pool))
     };
     let arrivals = Arc::<Arrivals>::default();
     let reader = tokio::spawn(read_events(create_pool(payee)?, arrivals.clone()));
