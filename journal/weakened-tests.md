@@ -210,3 +210,60 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 - **Expectations that follow a new rule:** an undated repeat does not extend a rejection, a gap that no peer fills lowers the margin, and a start resumes at half of the reserve.
 - **`permits_gaps`** skips the final audit in three transfer tests. The earlier audit did not cover their blocks.
 - **The expected failures of B190, K27's guess and K28** became documented limits.
+
+## History tests deleted since f09f054, and the changes up to f3225776
+
+A model that had not written these changes reviewed them by reading old and new code. It ran nothing.
+
+### Deleted tests
+
+Of the 413 names that are gone, 247 concern custody, storage, pruning, archives, feeds or `partial`. For 122 a replacement is as strict under the new rules, 113 tested a feature that is gone, and 12 lost coverage.
+
+| Group | Replaced | Gone | Lost | Replacements | Features that are gone |
+|---|---|---|---|---|---|
+| Storage and its archive | 78 | 34 | 8 | Renamed tests; storage's `shares`, `pruning`, `directory` and `segments`; the archiver's `location`, `repair` and `socket`; `migration`'s history tests | Slots, payload files, complete heights, holds, retention by bytes, the indexer, a growing manifest |
+| Custody's unit tests | 3 | 34 | 2 | `restart_does_not_hide_missing_shares` | Claims, releases, copies, accusations, substitutes, denials |
+| Simulator | 13 | 14 | 0 | `history_repair`, `retention`, `restarted_ackers`, `few_payloads_do_not_prevent_idleness` | Acks, spot checks, copies after a pin; a bank's own requests are now a cache |
+| `partial` lanes | 0 | 14 | 0 | | Holders |
+| Feeds | 10 | 6 | 0 | `proven_feeds`, `one_of_three_archives_can_neither_falsify_nor_stop_a_read` | Leaf proofs, disputes, trust in the home archive |
+| Real processes | 14 | 7 | 0 | `test_archive`, `test_retention`, `test_scrub`, `test_audit`, `test_full_disks`, `test_seeded` | Copies, holds, substitutes |
+| Upgrade, models, transfer, chain | 4 | 4 | 2 | `each_weakened_history_rule_…`, `rejoin_voids_the_attestations_…`, `inconsistent_shards_yield_a_proof`, `member_that_began_the_upgrade_without_data_…` | The repair of compact batches, the fill's search delay |
+
+| Lost test | What no test checks now |
+|---|---|
+| `an_archived_copy_is_read_back_…` | That a damaged upload is not attested. The code reads each upload back, but no longer reads it again before pruning |
+| `a_hung_archive_…`, `a_file_that_hangs_only_the_scrub_…`, `hung_archive_does_not_block_the_shutdown_…` | A shutdown beside a hung archive, and the report of a hung scrub |
+| `files_with_numeric_names_are_ignored`, `a_payload_file_without_readable_metadata_…` | A running archive with foreign or unreadable directory entries. Only the audit meets foreign names, in `test_backup` |
+| `a_block_is_archived_with_a_batch_that_lies_many_segments_earlier` | Sealing a block whose batches lie many log files earlier. Only sampled seeds can reach it |
+| `request_in_two_batches_of_a_block_is_fetched_from_both` | That case. The query for receipts still fetches from both batches, the cache and a feed page only from one |
+| `every_deferred_height_is_retried_…` | That `ShareRepair` reaches low heights while more than 512 higher ones keep failing |
+| `a_start_that_waits_for_pruning_fetches_missing_blocks` | What a start without space does about its gaps |
+| `a_hole_before_the_last_frame_…`, `rejoined_member_is_overdue_…` | Listed [above](#still-weaker) |
+
+### B153
+
+The argument in [B153](bugs/b153-history-below-gap.md#signers-and-answers-together) holds if a replica has no evidence but later blocks and at most f members' statements. The fill leaves other evidence unused,
+so some blocks stay uncopied although they could be proven. None of this lets a forgery in.
+
+- **An agreed segment id** is the digest of the segment's last header. If a whole segment is lost, it proves the block just below the gap. `store_blocks` does not consult it.
+- **The last header before a key change** is in the committee (`is_change_header`). `store_blocks` does not consult that either.
+- **Signers count from one certificate only,** the latest that was downloaded. Those in other sources' certificates, or in those of the block's descendants, vouch for it too.
+
+| Change | Verdict |
+|---|---|
+| Signers and answers count together (1df25d38) | Sound. Every signature is verified first, and a member counts once. `has_current_signers` uses the old committee's threshold, which is safe only while the committee cannot grow |
+| One unreadable sector is damage (dcd310ad) | Sound: the log reports damage, a snapshot's certificate fails its digest, and the manifest returns the error. The copy in `migration` keeps the old rule |
+| The fixture of `history_gaps.rs` | As strict, except with three sources beside a forger: member 1's answer now suffices alone, so that case no longer needs two equal answers |
+
+### Changed tests
+
+| Test | Change | Verdict |
+|---|---|---|
+| `distant_lanes_stay_active_across_epochs` | 240 ms instead of 260 ms | Stricter |
+| `members_that_delay_only_rounds_…` | One stall instead of up to three, and at most three switches | Stricter |
+| `slow_lane_is_dropped_in_one_decision_…` | A slow lane adds 25 ms instead of 10 ms | The value at f09f054. The assertions are the same, but no test has the smaller signal now |
+| `run_overload` | The plain count over 12 s, instead of a fitted slope over 6 s | The limits are the same, and the phase's ends count fully again. A dip of fixed length weighs half as much as at f09f054, whose phase had 6 s |
+| `encryption_needs_the_keys_…` | An envelope without its payee needs `is_payee_omitted` | Stricter: the input that passed must now be refused |
+| Tests of terms, and the outside client | The new flag, and moved imports | As strict |
+| `test_restore_reports_each_gap_…` (03ae30bb) | Waits for the payer's archive | Sound: pruning does not promise decoded remittances. The wait has a timeout, and the assertions are the same |
+| The client tests' servers (af9cc120) | Reserve the UDP port, and end the previous session's task | As strict: no assertion or behaviour changed |
