@@ -57,6 +57,16 @@ which is under 1% of the machine. A prototype had suggested 2 µs.
 Two costs are not in the table. The requests kept their size, so the text shrank by the envelope's 290 bytes; with an equal text, a request grows by that much, or by 402 with a regulator.
 And the lab's terminals share seeds within a process, while separate ones would each seal one for every payee bank each hour.
 
+To resolve 3%, two clusters of one binary then ran at the same time on the same 20 cores, so that both saw the same noise. Their referenced requests had 565 and 566 bytes, from which size on the lab encrypts.
+The table has the CPU time of all replicas and terminals for a transfer, in µs, for each pair of runs.
+
+| | Plaintext | Encrypted | Difference |
+|---|---|---|---|
+| 31 replicas, 6,000 a second | 1,508; 1,506; 1,510 | 1,522; 1,509; 1,508 | +1.0%; +0.2%; −0.1% |
+| 4 replicas, 40,000 a second | 207; 194 | 212; 197 | +2.1%; +2.0% |
+
+Terminals pay about 4 µs, and a replica at most 0.3. Fixed costs dilute the first row, so the second is the stricter one. Both compare requests of equal size, not of equal text.
+
 ## Left out
 
 Sealing the two key files to each terminal's key, through the ledger, would save copying them. Token keys cannot decrypt, and every terminal would get the reading key.

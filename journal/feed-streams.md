@@ -93,3 +93,6 @@ Single runs on 20 cores of a machine whose load average was near 100: four repli
 | `audit` on 8 cores, transfers a second | 87,000 | 500,000 | 541,000 | 625,000 and 673,000 |
 
 **No history of 50 million transfers was measured**, for lack of disk space. `find-payment` has a fixed cost of about 0.1 s of CPU time, since it reads two log files of 64 MiB, and that dominates at these sizes.
+
+The largest archive measured since has 4.4 million transfers of 300 bytes; [Performance](../docs/performance.md#feeds-statements-and-audits) has its figures. It took 400 bytes a transfer, and a statement needs two archives,
+so 50 million need 40 GB. A statement of 5 rows took 0.04 to 0.07 s there, and one of 95 rows 0.54 to 0.59 s. At over 5 ms for each scattered row, an account with 200 rows would miss the target at any size of the history. That cost was not profiled.

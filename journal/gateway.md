@@ -31,3 +31,18 @@ The samples are those of moov-io's `wire20022` and `fednow20022` and of Ballerin
 | pacs.002 | 25 | 1 without a transaction |
 
 All 181 answers were valid under their XSDs, and so were the 96 events for whose version `fednow20022` has one.
+
+## Load
+
+[Performance](../docs/performance.md#the-gateway) has the figures with mutual TLS. With plain HTTP on an idle 32-core machine, three runs at 15,000 a second and 200 ms had a p99 of 440, 439 and 439 ms, against the
+terminals' 442, and a message cost the payer's gateway 250 µs. So TLS adds at most about 30 µs. The terminals' own p50 is either near 428 or near 525 ms in a run, also with one binary; the cause was not traced.
+Payments that the payee accepts first had a p99 of 498, 709 and 582 ms at a round trip of 50 ms, and cost the payee's gateway 170 µs. Three runs at 37,000 a second failed, even at 20 ms.
+
+**HTTP/2 works in a prototype, but was too late for release 0.5.0.** It used hyper's server, offered only to callers with a certificate, whose calls took no permit of a connection. These are single runs with 8 connections:
+
+| Messages a second | p99 of the pacs.002; of the terminals, ms | The payer's gateway, µs a message |
+|---|---|---|
+| 15,000 | 538; 541 | 226 |
+| 25,000 | 559; 549 | 209 |
+
+It would not reach 37,000 by itself, which at that cost needs 7.7 of the 8 cores for the payer's gateway alone.
