@@ -43,11 +43,34 @@ The blocks between that peak and the gap, and those of earlier releases, need f 
 A member vouches for a header by a signature with a key that it still has, or by sending it. The fill first counted each kind alone, and now counts their union.
 `blocks_below_a_gap_are_fetched_if_a_signer_and_another_source_vouch_for_them` failed before that.
 
-What remains is a block that no later block proves, and for which at most f members vouch. Those f may all be faulty, and hold the retired keys, so they can
-present a forged block with exactly the same evidence. No rule can accept the one and refuse the other.
-
-
 ## Every height is tried
 
 Claims no longer steer the skips, which vary with the pass alone. But in a model of them, no pass ever tried 57 of a gap's 1,000 heights, so a short provable run of an earlier release could stay uncopied.
 Each pass now also stops at one height, in rotation. `passes_without_a_source_try_every_height_with_few_stalls_each` checks that.
+
+## Evidence that the fill ignored
+
+This entry once called the rest impossible to fix. A model that had not written the fill found that the replica held more evidence than it used. The fill now also accepts a block by:
+
+| Evidence | Test |
+|---|---|
+| A certified key change, whose header proves its own block and the parent | `a_key_change_proves_its_own_block_and_the_parent` |
+| The agreed id of a segment, which is the digest of its last header | `a_segment_id_proves_the_last_block_of_its_segment` |
+| The current signers in every source's verified certificate for the same header, not only in the latest | `a_signer_in_an_earlier_answer_counts_only_with_a_valid_signature_of_the_same_header` |
+
+Once a peer has sent an unproven block, no skip passes the end of its segment or the next change (`no_skip_passes_an_agreed_header_above_an_unproven_block`).
+These tests drive the fill alone. No simulated run is known to reach the new rules.
+
+## What remains
+
+A block stays uncopied if all of this holds: keys have changed since it, its child is lost, no peak, segment id or key change proves it, and at most f members vouch for it.
+It stays on its sources, the member reports the gap, and its fault margin is one lower. No forgery is accepted.
+
+**Fixable, and not fixed.** The fill weighs one height at a time, so it misses evidence that is spread out:
+
+- A member that vouches for an unproven block also vouches for its ancestors. Members that vouch at different heights of one chain could together be f + 1.
+- Answers are forgotten when the fill moves to another height, so sources that are never up at the same time do not add up.
+- A header proves its parent even if its own batches are lost, but the fill uses only the headers of stored blocks and key changes.
+
+**Impossible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.
+They can present a forged block with exactly the same evidence, so no rule can accept the one and refuse the other.

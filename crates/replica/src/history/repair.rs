@@ -123,9 +123,12 @@ impl Repair {
         }
     }
 
-    pub fn fetch_blocks(&mut self, context: &mut Context) {
+    pub fn fetch_blocks(&mut self, context: &mut Context, state: &HistoryState) {
         if self.gaps.can_store {
-            self.fill.advance_fill(context, &self.gaps.blocks);
+            self.fill.advance_fill(context, &self.gaps.blocks, |height| {
+                let (heights, id) = state.list_segments(height).next()?;
+                Some((*heights.end(), id?))
+            });
         }
     }
 

@@ -88,7 +88,7 @@ impl Replica {
             if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
         if !self.is_behind {
-            self.history.repair.fetch_blocks(context);
+            self.history.repair.fetch_blocks(context, &self.executor.state.history);
         }
     }
 

@@ -24,7 +24,8 @@ pub(super) enum BatchState {
 pub(crate) struct DownloadedBlock {
     pub metadata: BlockMetadata,
     pub source: ReplicaId,
-    /// Whether f + 1 members have sent its header or signed it with a current key.
+    /// Whether the digest of its header is agreed, or f + 1 members have sent the header or signed
+    /// it with a current key.
     pub(super) is_confirmed: bool,
     /// One for each of the batches of the block.
     pub(super) states: Vec<BatchState>,
@@ -101,7 +102,7 @@ pub(crate) fn store_blocks(
                     result.invalid_source = Some(source);
                     break;
                 }
-                None if !is_confirmed && !certificate.has_current_signers(committee) => {
+                None if !is_confirmed => {
                     let above = read_commitments_above(store, height);
                     if !above.iter().any(|(_, own)| own.proves_block(&committee.cluster_id, &block))
                     {

@@ -8,7 +8,8 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Author, BlockCertificate, BlockHeader, Height, Micros, ReplicaSet, SECOND, Tally, Threshold,
+    Author, BlockCertificate, Digest, Height, Micros, ReplicaSet, SECOND, Signable, Tally,
+    Threshold,
 };
 
 use super::block::FillResult;
@@ -32,27 +33,45 @@ struct Window {
     deadline: Micros,
     /// The peers that lack the next block.
     denying_peers: ReplicaSet,
-    /// The header that each peer has sent, if neither its child nor its certificate proves the block.
-    confirmations: Option<Tally<BlockHeader>>,
+    /// The certificate that each peer has sent, if nothing else proves the block. Its signatures
+    /// are verified.
+    confirmations: Option<Tally<BlockCertificate>>,
 }
 
 impl Window {
-    /// Returns whether f + 1 members vouch for the header under their current keys, each by a
-    /// signature or by an answer.
+    /// Returns whether f + 1 members vouch for the header under their current keys, each by an
+    /// answer or by a signature in any source's certificate.
     fn is_confirmed(&self, context: &Context, certificate: &BlockCertificate) -> bool {
-        self.confirmations.as_ref().is_some_and(|headers| {
-            let (generations, committee) = (&context.generations, context.get_committee());
-            let senders = headers.select_members(generations, |own| *own == certificate.header);
-            let members =
-                senders.get_members(generations).unite(certificate.list_current_signers(committee));
-            members.get_count() >= committee.get_threshold(Threshold::PeerProgress)
-        })
+        let (generations, committee) = (&context.generations, context.get_committee());
+        let mut members = certificate.list_current_signers(committee);
+        let answers = self.confirmations.iter().flat_map(|own| own.list_statements(generations));
+        for (sender, answer) in answers.filter(|(_, own)| own.header == certificate.header) {
+            members = members.unite(answer.list_current_signers(committee));
+            members.insert(sender);
+        }
+        members.get_count() >= committee.get_threshold(Threshold::PeerProgress)
     }
 
     fn list_answered_peers(&self, context: &Context) -> ReplicaSet {
         let senders = self.confirmations.as_ref().map(|own| own.get_members(&context.generations));
         self.denying_peers.unite(senders.unwrap_or_default())
     }
+}
+
+/// Lists the next heights from `height` on whose header digests the replica has without any block:
+/// a key change's, its parent's, and `segment_end`.
+fn list_agreed_digests(
+    context: &Context,
+    height: Height,
+    segment_end: Option<(Height, Digest)>,
+) -> impl Iterator<Item = (Height, Digest)> {
+    let cluster_id = &context.get_committee().cluster_id;
+    let headers =
+        (height..=height + 1).filter_map(|own| context.key_history.find_change_header(own));
+    let digests = headers.flat_map(|header| {
+        [(header.height - 1, header.parent), (header.height, header.compute_digest(cluster_id))]
+    });
+    digests.chain(segment_end)
 }
 
 pub(crate) struct HistoryFill {
@@ -90,8 +109,14 @@ impl Default for HistoryFill {
 }
 
 impl HistoryFill {
-    /// Continues to fetch `gaps`.
-    pub fn advance_fill(&mut self, context: &mut Context, gaps: &RangeInclusiveSet<Height>) {
+    /// Continues to fetch `gaps`. `find_segment_end` returns the last height and the agreed id of
+    /// a height's segment.
+    pub fn advance_fill(
+        &mut self,
+        context: &mut Context,
+        gaps: &RangeInclusiveSet<Height>,
+        find_segment_end: impl Fn(Height) -> Option<(Height, Digest)>,
+    ) {
         if self.is_job_running {
             return;
         }
@@ -104,10 +129,19 @@ impl HistoryFill {
             self.choose_window(context, gaps);
         }
         let Some(window) = &mut self.window else { return };
+        let list_digests = |height| list_agreed_digests(context, height, find_segment_end(height));
+        if window.confirmations.is_some() {
+            // A skip may have passed them, and each would prove this block.
+            let heights = list_digests(*window.heights.end()).map(|(height, _)| height);
+            self.provable_heights.extend(heights.filter(|height| gaps.contains(height)));
+        }
         let take_complete = |height| {
             self.downloader.get_block_mut(height).filter(|block| block.is_complete())?;
             let mut block = self.downloader.take_block(height)?;
-            block.is_confirmed = window.is_confirmed(context, &block.metadata.certificate);
+            let certificate = &block.metadata.certificate;
+            let digest = certificate.header.compute_digest(&context.get_committee().cluster_id);
+            block.is_confirmed = list_digests(height).any(|agreed| agreed == (height, digest))
+                || window.is_confirmed(context, certificate);
             Some(block)
         };
         let blocks: Vec<_> = window.heights.clone().rev().map_while(take_complete).collect();
@@ -148,7 +182,7 @@ impl HistoryFill {
         &mut self,
         context: &mut Context,
         heights: RangeInclusive<Height>,
-        confirmations: Option<Tally<BlockHeader>>,
+        confirmations: Option<Tally<BlockCertificate>>,
     ) {
         while self.downloader.take_block_up_to(Height::MAX).is_some() {}
         context.fetches.forget_refusals(KIND);
@@ -195,9 +229,12 @@ impl HistoryFill {
             match (blocks.first(), &mut window.confirmations) {
                 (None, _) => _ = window.denying_peers.insert(author.member),
                 (Some(_), None) => window.denying_peers = ReplicaSet::default(),
-                (Some(block), Some(headers)) => {
-                    let header = block.certificate.header.clone();
-                    headers.add_statement(&context.generations, author, header);
+                (Some(block), Some(confirmations)) => {
+                    let mut certificate = block.certificate.clone();
+                    if !certificate.verify_signatures(context.get_committee()) {
+                        certificate.signatures.clear();
+                    }
+                    confirmations.add_statement(&context.generations, author, certificate);
                 }
             }
         }
@@ -239,28 +276,5 @@ impl HistoryFill {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn passes_without_a_source_try_every_height_with_few_stalls_each() {
-        let gaps = RangeInclusiveSet::from_iter([1..=1_000]);
-        let mut tried_heights = BTreeSet::new();
-        for pass_count in 0..1_000 {
-            let mut fill = HistoryFill { pass_count, ..HistoryFill::default() };
-            let mut stall_count = 0;
-            while let Some(height) =
-                fill.skipped_heights.gaps(&(1..=1_000)).last().map(|run| *run.end())
-            {
-                let (heights, denying_peers) = (height..=height, ReplicaSet::default());
-                fill.window =
-                    Some(Window { heights, deadline: 0, denying_peers, confirmations: None });
-                fill.handle_stall(0, &gaps);
-                tried_heights.insert(height);
-                stall_count += 1;
-            }
-            assert!(stall_count <= 30, "pass {pass_count} has {stall_count} stalls");
-        }
-        assert_eq!(tried_heights.len(), 1_000);
-    }
-}
+#[path = "history_tests.rs"]
+mod tests;
