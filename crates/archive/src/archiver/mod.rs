@@ -10,17 +10,17 @@ mod tests;
 mod upload;
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use parking_lot::Mutex;
 use wulan_types::{KeyHistory, ReplicaId};
 
 use self::repair::RepairSchedule;
 use self::scrub::ScrubSchedule;
 use self::segments::HeightLocks;
-use self::state::{State, Task};
+use self::state::{MAX_CONFIRMATION_AGE, State, Task};
 use crate::assembly::{Assembler, Peers};
 use crate::remote::{Server, Service};
 use crate::{
@@ -72,9 +72,14 @@ impl ArchiveProcess {
         Ok(Some(Self(archiver)))
     }
 
-    /// Spares the next start from verifying the latest segments again.
+    /// Spares the next start from verifying the latest segments again. It has a timeout, so that
+    /// a hung location does not block the shutdown.
     pub fn save_inventory(&self) -> Result<()> {
-        self.0.watch_location()
+        let (archiver, (sender, receiver)) = (self.0.clone(), mpsc::channel());
+        std::thread::Builder::new().spawn(move || _ = sender.send(archiver.watch_location()))?;
+        receiver.recv_timeout(MAX_CONFIRMATION_AGE).with_context(|| {
+            format!("the location has not saved the inventory within {MAX_CONFIRMATION_AGE:?}")
+        })?
     }
 }
 

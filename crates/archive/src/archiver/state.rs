@@ -9,7 +9,7 @@ use crate::store::{Completeness, Inventory};
 use crate::{ArchiveStatus, CheckDepth, HeightSet, Heights, LocalHistory};
 
 /// A location that hangs is unavailable after this long.
-const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
+pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
