@@ -59,3 +59,29 @@ impl ShareRepair {
         self.is_round_running = false;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transfer::download_tests::create_context;
+
+    #[test]
+    fn every_pass_reaches_the_lowest_height_although_higher_ones_fill_whole_rounds() {
+        let (mut context, mut repair) = (create_context(), ShareRepair::default());
+        let heights = 1..=2 * MAX_ROUND_BLOCKS as Height + 1;
+        for pass_index in 0..2 {
+            let (mut gaps, mut tried) =
+                (RangeInclusiveSet::from_iter([heights.clone()]), RangeInclusiveSet::new());
+            for round_index in 1..=3 {
+                // No height is repaired, each round outlasts the interval, and a new gap appears.
+                context.now += 2 * PASS_INTERVAL;
+                let scan = repair.start_round(&context, &gaps).unwrap();
+                tried.extend(scan.heights.iter().map(|&height| height..=height));
+                repair.add_tried_heights(&scan.heights);
+                repair.finish_round();
+                gaps.insert(1..=heights.end() + round_index);
+            }
+            assert_eq!(tried.gaps(&heights).next(), None, "pass {pass_index}");
+        }
+    }
+}

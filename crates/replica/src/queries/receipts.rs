@@ -198,14 +198,24 @@ impl ReceiptDraft {
 
 #[cfg(test)]
 mod tests {
-    use wulan_types::testing::{TestCluster, create_header, sign_inconsistent_request};
-    use wulan_types::{AccountId, BankId, Entry, Operation, Outcome, Rejection};
+    use std::sync::Arc;
+
+    use wulan_storage::history::{
+        MemorySource, Segment, SegmentFile, SegmentReader, SegmentWriter, StoredBlock,
+    };
+    use wulan_types::testing::{
+        TestCluster, create_bare_block, create_header, sign_inconsistent_request,
+    };
+    use wulan_types::{
+        AccountId, BankId, Entry, Operation, Outcome, Rejection, compute_summary_digest,
+    };
 
     use super::*;
     use crate::Setup;
     use crate::context::Context;
     use crate::history::History;
     use crate::queries::incomplete::{Draft, IncompleteAnswer};
+    use crate::transfer::payloads_tests::create_coded_batch;
 
     #[test]
     fn request_with_a_wrong_root_is_answered_with_its_proof() {
@@ -240,6 +250,37 @@ mod tests {
             [invalid.proof.digest, invalid.receipt.proof.entry.request_digest],
             [request.digest; 2]
         );
+    }
+
+    /// The owner of one batch may have withheld its shards from too many members.
+    #[test]
+    fn request_in_two_batches_of_a_block_is_fetched_from_both() {
+        let cluster = TestCluster::new(4);
+        let batches = [1, 2].map(|lane| create_coded_batch(&cluster, lane));
+        let request = batches[0].list_full_requests().next().unwrap();
+        let entry = Entry::new(&request, Outcome::Rejected(Rejection::InsufficientFunds));
+        let mut block = create_bare_block(1, vec![entry.clone()]);
+        block.batches = batches.iter().map(|batch| batch.id).collect();
+        block.header.cut_digest = block.cut.compute_digest();
+        block.header.summary_digest = compute_summary_digest(&block.batches, &[], None);
+        let stored = StoredBlock {
+            certificate: BlockCertificate { header: block.header.clone(), signatures: Vec::new() },
+            block: block.into(),
+            batches: batches.iter().map(|batch| batch.create_share(0).unwrap()).collect(),
+            requests: Vec::new(),
+        };
+        let cluster_id = cluster.committee.cluster_id;
+        let mut writer = SegmentWriter::new(cluster_id, 0, Vec::new(), Vec::new());
+        writer.append_block(&stored).unwrap();
+        let (_, blocks, share) = writer.finish().unwrap();
+        let files = [(SegmentFile::Blocks, blocks.into()), (SegmentFile::Share, share.into())];
+        let segment = Segment { first_height: 1, last_height: 1, id: None };
+        let store = SegmentReader::new(Arc::new(MemorySource(files.into())), cluster_id, segment);
+
+        let (mut draft, mut row) = (ReceiptDraft::default(), FeedRow::new(0, entry));
+        let keyring = cluster.create_keyring(0);
+        draft.read_remittances(&store, &keyring, &stored.block, vec![&mut row], &mut 0).unwrap();
+        assert_eq!(draft.missing_payloads.len(), 2);
     }
 
     #[test]

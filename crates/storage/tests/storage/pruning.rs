@@ -71,6 +71,27 @@ fn no_watermark_prunes_the_log_after_the_snapshot() {
 }
 
 #[test]
+fn a_block_is_sealed_with_a_batch_that_lies_many_log_files_earlier() {
+    let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_config(8192));
+    let mut harness = Harness::open(directory.path(), &config);
+    // As after a stall: the batches of many blocks precede the first of those blocks.
+    let records = chain.create_records(1..=100).into_iter();
+    let (batches, others): (Vec<_>, _) = records.partition(|own| matches!(own, Record::Batch(_)));
+    batches.chunks(10).for_each(|records| harness.append_and_sync(records.into()));
+    let early_files = find_files(directory.path(), "log");
+    assert!(early_files.len() > 10, "{early_files:?}");
+    harness.append_and_sync(others);
+    harness.store.require_segments(&chain.list_segments(100));
+    harness.commit_snapshot(100);
+    harness.append_with_snapshots(&chain, 101..=200);
+    wait_until(|| find_files(&directory.path().join("segments"), "share").len() == 4);
+    wait_until(|| !early_files[0].exists());
+    harness.assert_stored(&chain, 1..=200);
+    drop(harness);
+    Harness::open(directory.path(), &config).assert_stored(&chain, 1..=200);
+}
+
+#[test]
 fn disk_use_is_flat_at_a_constant_load() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(200));
     let mut harness = Harness::open(directory.path(), &create_config(65536));

@@ -125,8 +125,13 @@ impl Chain {
         let (home, mut config) = (tempfile::tempdir().unwrap(), ArchiveConfig::default());
         config.resolve_paths(home.path());
         let history = Arc::new(self.create_history(id).into());
-        let member =
-            TestMember { id, cluster: self.cluster.clone(), history, peers: Arc::default() };
+        let member = TestMember {
+            id,
+            cluster: self.cluster.clone(),
+            history,
+            peers: Arc::default(),
+            path_to_damage: Arc::default(),
+        };
         ArchiveStore::create(&config, member.get_identity()).unwrap();
         let archiver = Archiver::open(&config, Box::new(member.clone())).unwrap();
         archiver.watch_location().unwrap();
@@ -148,6 +153,8 @@ pub struct TestMember {
     cluster: TestCluster,
     history: Arc<Mutex<LocalHistory>>,
     pub peers: Arc<Mutex<Vec<Arc<dyn SegmentCatalog>>>>,
+    /// This file is damaged once, between its upload and its verification.
+    pub path_to_damage: Arc<Mutex<Option<PathBuf>>>,
 }
 
 impl Member for TestMember {
@@ -166,6 +173,9 @@ impl Member for TestMember {
     fn store_key_history(&self, _: &KeyHistory) {}
 
     fn read_key_history(&self) -> Result<KeyHistory> {
+        // Each verification begins with this call. The lock keeps all threads from reading earlier.
+        let mut path_to_damage = self.path_to_damage.lock();
+        path_to_damage.take_if(|path| path.exists()).inspect(|path| flip_byte(path, 0));
         Ok(KeyHistory::new(&self.cluster.genesis, self.cluster.committee.scheme.clone()))
     }
 

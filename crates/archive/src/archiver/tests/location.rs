@@ -1,11 +1,13 @@
 //! Locations that are not, or no longer, what the process has verified.
 
 use std::fs;
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::process::Command;
 
 use wulan_storage::history::SegmentFile;
 
 use super::harness::*;
+use crate::archiver::ArchiveProcess;
 use crate::archiver::scrub::ScrubSchedule;
 use crate::store::create_segment;
 use crate::{ArchiveConfig, ArchiveStore, CheckDepth, Member, SegmentCatalog};
@@ -138,4 +140,56 @@ fn segments_are_found_across_directories_and_gaps() {
         let expected = segments.get(expected_index).map(create_segment);
         assert_eq!(store.find_segment(height).unwrap(), expected, "height {height}");
     }
+}
+
+#[test]
+fn foreign_entries_are_ignored_and_replace_no_lost_file() {
+    let archive = Chain::new(4).create_empty_archive(PAYEE);
+    let share_path = archive.get_path(4..=6, SegmentFile::Share);
+    let (root, directory) = (archive.get_directory(), share_path.parent().unwrap());
+    let share_name = share_path.file_name().unwrap().to_str().unwrap();
+    let (backup_name, unpadded_name) = (format!("{share_name}.bak"), "4-6.share");
+    fs::create_dir_all(directory).unwrap();
+    for parent in [&root, &root.join("segments"), directory] {
+        for name in ["20270108", "20270108.sha256", &backup_name, unpadded_name] {
+            fs::write(parent.join(name), "checksums").unwrap();
+        }
+        fs::create_dir(parent.join("lost+found")).unwrap();
+        symlink("absent", parent.join("dangling")).unwrap();
+    }
+    archive.archiver.upload_segments().unwrap();
+    archive.prune_data_directory();
+    archive.run_check(CheckDepth::Contents);
+    archive.assert_complete();
+
+    fs::remove_file(&share_path).unwrap();
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=3, 7..=9]);
+}
+
+#[test]
+fn unreadable_entry_is_named_and_the_upload_resumes_after_its_removal() {
+    let archive = Chain::new(4).create_empty_archive(PAYEE);
+    let path = archive.get_path(1..=3, SegmentFile::Share).with_file_name("symlink-loop");
+    fs::create_dir_all(path.parent().unwrap()).unwrap();
+    symlink(&path, &path).unwrap();
+    let error = format!("{:#}", archive.archiver.upload_segments().unwrap_err());
+    assert!(error.contains("symlink-loop"), "{error}");
+    assert_eq!(archive.get_status().archived_heights, []);
+    fs::remove_file(path).unwrap();
+    archive.archiver.upload_segments().unwrap();
+    archive.archiver.watch_location().unwrap();
+    archive.assert_complete();
+}
+
+#[test]
+fn hung_location_is_reported_and_does_not_block_the_shutdown() {
+    let archive = Chain::new(4).create_empty_archive(PAYEE);
+    let path = archive.get_directory().join("identity.json");
+    fs::remove_file(&path).unwrap();
+    assert!(Command::new("mkfifo").arg(&path).status().unwrap().success());
+    let process = ArchiveProcess(archive.archiver.into());
+    let error = process.save_inventory().unwrap_err().to_string();
+    assert_eq!(error, "the location has not saved the inventory within 5s");
+    let status = process.0.state.lock().create_status(0);
+    assert_eq!(status.error.as_deref(), Some("the location does not answer"));
 }

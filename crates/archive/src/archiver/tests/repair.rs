@@ -65,3 +65,20 @@ fn scrub_is_spread_over_its_period_and_continues_after_a_restart() {
     assert_eq!((status.scrub_pass_count, status.scrub_age_s), (1, period_s + 5));
     assert_eq!(status.missing_heights, [7..=9]);
 }
+
+#[test]
+fn damaged_upload_is_not_attested_until_it_is_repaired() {
+    let chain = Chain::new(4);
+    for file in SegmentFile::REQUIRED {
+        let archive = chain.create_empty_archive(PAYEE);
+        *archive.member.path_to_damage.lock() = Some(archive.get_path(7..=9, file));
+        let result = archive.archiver.upload_segments();
+        archive.archiver.watch_location().unwrap();
+        let status = archive.get_status();
+        assert_eq!((status.archived_heights, status.missing_heights), (vec![1..=6], vec![7..=9]));
+        let error = result.unwrap_err().to_string();
+        assert!(error.contains("7..=9 are damaged after their upload"), "{error}");
+        archive.run_check(CheckDepth::Names);
+        archive.assert_complete();
+    }
+}
