@@ -185,7 +185,7 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | The property test of files changed the reference window | Odd seeds change both lifetimes |
 | An upgrade keeps the references of blocks after the snapshot, all six positions of a day, and `credit.json` | Restored, also for the sample of version 4, whose positions were taken from its verified answer |
 | Pruning keeps the log after the snapshot | `no_watermark_prunes_the_log_after_the_snapshot` |
-| A hung archive blocks no read | `hung_archive_fails_one_read_…`. No test covers the shutdown |
+| A hung archive blocks no read | `hung_archive_fails_one_read_…` |
 | Forwarding ends when optimism returns (moved to `coded`, since it failed under `full`) | Both modes. Under `full` the share falls half as fast, and is 0 after 3 s instead of 2 s |
 
 ### Still weaker
@@ -229,25 +229,25 @@ Of the 413 names that are gone, 247 concern custody, storage, pruning, archives,
 | Real processes | 14 | 7 | 0 | `test_archive`, `test_retention`, `test_scrub`, `test_audit`, `test_full_disks`, `test_seeded` | Copies, holds, substitutes |
 | Upgrade, models, transfer, chain | 4 | 4 | 2 | `each_weakened_history_rule_…`, `rejoin_voids_the_attestations_…`, `inconsistent_shards_yield_a_proof`, `member_that_began_the_upgrade_without_data_…` | The repair of compact batches, the fill's search delay |
 
-| Lost test | What no test checks now |
+Each restored test failed when the rule that it checks was removed, except the one for an unreadable entry, which records a limit.
+
+| Lost test | Fate |
 |---|---|
-| `an_archived_copy_is_read_back_…` | That a damaged upload is not attested. The code reads each upload back, but no longer reads it again before pruning |
-| `a_hung_archive_…`, `a_file_that_hangs_only_the_scrub_…`, `hung_archive_does_not_block_the_shutdown_…` | A shutdown beside a hung archive, and the report of a hung scrub |
-| `files_with_numeric_names_are_ignored`, `a_payload_file_without_readable_metadata_…` | A running archive with foreign or unreadable directory entries. Only the audit meets foreign names, in `test_backup` |
-| `a_block_is_archived_with_a_batch_that_lies_many_segments_earlier` | Sealing a block whose batches lie many log files earlier. Only sampled seeds can reach it |
-| `request_in_two_batches_of_a_block_is_fetched_from_both` | That case. The query for receipts still fetches from both batches, the cache and a feed page only from one |
-| `every_deferred_height_is_retried_…` | That `ShareRepair` reaches low heights while more than 512 higher ones keep failing |
-| `a_start_that_waits_for_pruning_fetches_missing_blocks` | What a start without space does about its gaps |
-| `a_hole_before_the_last_frame_…`, `rejoined_member_is_overdue_…` | Listed [above](#still-weaker) |
+| `an_archived_copy_is_read_back_…` | Restored as `damaged_upload_is_not_attested_until_it_is_repaired`. An upload is read back once. Damage between that and the pruning is left to the scrub and to other members' archives |
+| `a_hung_archive_…`, `hung_archive_does_not_block_the_shutdown_…` | Restored as `hung_location_is_reported_and_does_not_block_the_shutdown`. It failed: before its exit, the archive process waited at least 60 s to save its inventory. That now has a timeout of 5 s. The replica reaches the archive only by a socket with a timeout |
+| `a_file_that_hangs_only_the_scrub_…` | Not restored. The shutdown joins no thread. By the code, the status reports such a file after the read timeout of 60 s, which is too long for a test |
+| `files_with_numeric_names_are_ignored` | Restored as `foreign_entries_are_ignored_and_replace_no_lost_file` |
+| `a_payload_file_without_readable_metadata_…` | **Weaker in the product.** A symbolic link that loops makes the object store's listing of its directory fail, so uploads there stop until it is removed. The error names it, and nothing false is attested: `unreadable_entry_is_named_and_the_upload_resumes_after_its_removal` |
+| `a_block_is_archived_with_a_batch_that_lies_many_segments_earlier` | Restored as `a_block_is_sealed_with_a_batch_that_lies_many_log_files_earlier` |
+| `request_in_two_batches_of_a_block_is_fetched_from_both` | Restored for the query for receipts. The cache and a feed page fetch from one batch, and a reader asks for the receipt of a row without its remittance |
+| `every_deferred_height_is_retried_…` | Restored as `every_pass_reaches_the_lowest_height_…` |
+| `a_start_that_waits_for_pruning_fetches_missing_blocks` | The behaviour is gone: pruning waits for no gap, and a full disk fetches nothing (`repair_and_cached_requests_stop_before_the_reserve`) |
+| `a_hole_before_the_last_frame_…`, `rejoined_member_is_overdue_…` | Not restored, and listed [above](#still-weaker) |
 
 ### B153
 
-The argument in [B153](bugs/b153-history-below-gap.md#signers-and-answers-together) holds if a replica has no evidence but later blocks and at most f members' statements. The fill leaves other evidence unused,
-so some blocks stay uncopied although they could be proven. None of this lets a forgery in.
-
-- **An agreed segment id** is the digest of the segment's last header. If a whole segment is lost, it proves the block just below the gap. `store_blocks` does not consult it.
-- **The last header before a key change** is in the committee (`is_change_header`). `store_blocks` does not consult that either.
-- **Signers count from one certificate only,** the latest that was downloaded. Those in other sources' certificates, or in those of the block's descendants, vouch for it too.
+The entry called the remaining case impossible, but the fill left evidence unused: agreed segment ids, the header of a key change, and the signers in other sources' certificates. None of this let a forgery in.
+It now [uses those three](bugs/b153-history-below-gap.md#evidence-that-the-fill-ignored). The signers of a block's descendants vouch for it too, and are [still unused](bugs/b153-history-below-gap.md#what-remains).
 
 | Change | Verdict |
 |---|---|
