@@ -59,7 +59,7 @@ This entry once called the rest impossible to fix. A model that had not written 
 | The current signers in every source's verified certificate for the same header, not only in the latest | `a_signer_in_an_earlier_answer_counts_only_with_a_valid_signature_of_the_same_header` |
 
 Once a peer has sent an unproven block, no skip passes the end of its segment or the next change (`no_skip_passes_an_agreed_header_above_an_unproven_block`).
-These tests drive the fill alone. No simulated run is known to reach the new rules.
+These tests drive the fill alone. `blocks_below_a_gap_are_fetched_up_to_the_last_agreed_segment_id` checks the segment id in a simulated cluster.
 
 ## What remains
 

@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use wulan_lab::simulation::{ChangeKind, PlannedChange, Transit};
+use wulan_lab::simulation::{ChangeKind, Plan, PlannedChange, Transit};
 use wulan_replica::MemberHealth::{Healthy, MissingHistory};
 use wulan_replica::{PeerMessage, TransferRequest, TransferResponse};
 use wulan_types::*;
@@ -57,22 +57,39 @@ fn restore_from_sources(
     source_gaps: &[Vec<RangeInclusive<Height>>],
     forger: Option<ReplicaId>,
 ) -> (Vec<RangeInclusive<Height>>, i64) {
+    run_restore(&create_restore_plan(kind), 20..=24, first_signed_height, source_gaps, forger)
+}
+
+fn create_restore_plan(kind: ChangeKind) -> Plan {
     let mut plan = create_history_plan(4, 60 * SECOND, &[(3, 10)]);
     plan.changes.push(PlannedChange { start: 6 * SECOND, bank: 1, kind });
-    let statuses = collect_statuses(&plan, |transit| match &mut transit.message {
+    plan
+}
+
+/// Like [`restore_from_sources`], with `lost_heights` in place of 20 to 24.
+fn run_restore(
+    plan: &Plan,
+    lost_heights: RangeInclusive<Height>,
+    first_signed_height: Height,
+    source_gaps: &[Vec<RangeInclusive<Height>>],
+    forger: Option<ReplicaId>,
+) -> (Vec<RangeInclusive<Height>>, i64) {
+    let statuses = collect_statuses(plan, |transit| match &mut transit.message {
         PeerMessage::TransferResponse { response: TransferResponse::Metadata(blocks), .. }
             if transit.time > 10 * SECOND =>
         {
             let is_stored = |height| match source_gaps.get([0, 2, 1, 3][usize::from(transit.from)])
             {
                 Some(gaps) => !gaps.iter().any(|gap| gap.contains(&height)),
-                None => height >= 25,
+                None => height > *lost_heights.end(),
             };
             blocks.truncate(
                 blocks.iter().take_while(|own| is_stored(own.certificate.header.height)).count(),
             );
             let certificates = blocks.iter_mut().map(|block| &mut block.certificate);
-            for certificate in certificates.filter(|certificate| certificate.header.height < 20) {
+            for certificate in
+                certificates.filter(|certificate| certificate.header.height < *lost_heights.start())
+            {
                 certificate.header.ledger_time += u64::from(forger == Some(transit.from));
                 let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
                 let signers = match (certificate.header.height < first_signed_height, transit.from)
@@ -134,5 +151,18 @@ fn blocks_below_a_gap_need_equal_headers_from_more_than_f_members() {
     for (source_count, expected) in [(2, 16..=24), (3, 20..=24)] {
         let (gaps, _) = restore_beside_forger(ChangeKind::Rotation, 1, source_count, Some(0));
         assert_eq!(gaps, [expected], "source_count {source_count}");
+    }
+}
+
+/// Block 64 has one peak, which ends in the lost block and so proves nothing.
+#[test]
+fn blocks_below_a_gap_are_fetched_up_to_the_last_agreed_segment_id() {
+    for (max_segment_duration_s, has_segment_below_gap) in [(3_600, false), (1, true)] {
+        let mut plan = create_restore_plan(ChangeKind::Rotation);
+        plan.parameters.retention =
+            Some(RetentionPolicy { max_segment_duration_s, ..RetentionPolicy::default() });
+        let (gaps, _) = run_restore(&plan, 63..=63, 1, &[vec![63..=63]], None);
+        let [gap] = &gaps[..] else { panic!("the gaps are {gaps:?}, expected one") };
+        assert_eq!((*gap.start() > 1, *gap.end()), (has_segment_below_gap, 63), "{gap:?}");
     }
 }
