@@ -12,6 +12,10 @@ fn count_switches(epochs: &[EpochConfiguration]) -> usize {
     epochs.windows(2).filter(|pair| get_action(&pair[0]) != get_action(&pair[1])).count()
 }
 
+fn count_protocol_switches(epochs: &[EpochConfiguration]) -> usize {
+    epochs.windows(2).filter(|pair| pair[0].protocol != pair[1].protocol).count()
+}
+
 /// Returns a cluster with the default arms, and one without `leaderless`.
 fn create_fixtures(network: Network) -> [Fixture; 2] {
     [Fixture::new, Fixture::create_with_leader].map(|create| create(Policy::Learned, network))
@@ -281,10 +285,13 @@ fn fewer_than_a_quorum_of_reports_change_nothing() {
     );
 }
 
-/// Creates a cluster at 2,000 requests a second, whose links 6,000 more saturate.
-fn create_narrow_fixture() -> Fixture {
+/// 6,000 more requests a second saturate the first, and not the second.
+const LINK_CAPACITIES_PER_S: [u64; 2] = [2_500, u64::MAX];
+
+/// Creates a cluster at 2,000 requests a second.
+fn create_limited_fixture(link_capacity_per_s: u64) -> Fixture {
     let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
-    (fixture.requests_per_s, fixture.link_capacity_per_s) = (2_000, 2_500);
+    (fixture.requests_per_s, fixture.link_capacity_per_s) = (2_000, link_capacity_per_s);
     fixture
 }
 
@@ -310,7 +317,7 @@ fn run_loaded_epoch(
 #[test]
 fn members_that_load_only_leaderless_epochs_cannot_make_the_protocol_thrash() {
     for colluders in [&COLLUDERS[..1], &COLLUDERS] {
-        let mut fixture = create_narrow_fixture();
+        let mut fixture = create_limited_fixture(LINK_CAPACITIES_PER_S[0]);
         let mut epochs = Vec::new();
         for _ in 0..1_000 {
             epochs.push(run_loaded_epoch(&mut fixture, colluders, 3_000));
@@ -336,10 +343,11 @@ fn load_in_inactive_lanes_causes_no_switch_while_the_links_have_capacity() {
 /// From the first such epoch after 140 on, `leaderless` adds 300 ms for all banks. Returns how many
 /// epochs pass until the first switch.
 fn count_slow_leaderless_epochs(
+    link_capacity_per_s: u64,
     lane_request_count: u32,
     barred_protocols: &[ProtocolKind],
 ) -> usize {
-    let mut fixture = create_narrow_fixture();
+    let mut fixture = create_limited_fixture(link_capacity_per_s);
     fixture.barred_protocols = barred_protocols.to_vec();
     let mut slow_epoch_count = 0;
     for epoch in 0..1_000 {
@@ -357,14 +365,21 @@ fn count_slow_leaderless_epochs(
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs() {
-    let epoch_count = count_slow_leaderless_epochs(0, &[]);
-    assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+    for capacity_per_s in LINK_CAPACITIES_PER_S {
+        let epoch_count = count_slow_leaderless_epochs(capacity_per_s, 0, &[]);
+        assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+    }
 }
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_after_one_member_has_caused_reversals() {
-    let epoch_count = count_slow_leaderless_epochs(3_000, &[]);
-    assert!(epoch_count <= 5, "the token bucket keeps a slow protocol for {epoch_count} epochs");
+    for capacity_per_s in LINK_CAPACITIES_PER_S {
+        let epoch_count = count_slow_leaderless_epochs(capacity_per_s, 3_000, &[]);
+        assert!(
+            epoch_count <= 5,
+            "the token bucket keeps a slow protocol for {epoch_count} epochs"
+        );
+    }
 }
 
 /// Returns the protocols that have an arm that is not speculative.
@@ -375,14 +390,23 @@ fn list_non_speculative_protocols() -> Vec<ProtocolKind> {
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol() {
-    let epoch_count = count_slow_leaderless_epochs(0, &list_non_speculative_protocols());
-    assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+    for capacity_per_s in LINK_CAPACITIES_PER_S {
+        let epoch_count =
+            count_slow_leaderless_epochs(capacity_per_s, 0, &list_non_speculative_protocols());
+        assert!((1..=5).contains(&epoch_count), "epoch_count is {epoch_count}");
+    }
 }
 
 #[test]
 fn slow_leaderless_is_left_within_five_epochs_for_a_speculative_protocol_after_reversals() {
-    let epoch_count = count_slow_leaderless_epochs(3_000, &list_non_speculative_protocols());
-    assert!(epoch_count <= 5, "the token bucket keeps a slow protocol for {epoch_count} epochs");
+    for capacity_per_s in LINK_CAPACITIES_PER_S {
+        let epoch_count =
+            count_slow_leaderless_epochs(capacity_per_s, 3_000, &list_non_speculative_protocols());
+        assert!(
+            epoch_count <= 5,
+            "the token bucket keeps a slow protocol for {epoch_count} epochs"
+        );
+    }
 }
 
 /// From epoch 50 on, `leaderless` adds 300 ms for all banks, and one member adds `request_count`
@@ -421,8 +445,9 @@ fn member_that_loads_only_trials_cannot_hide_a_slow_protocol() {
 /// The member stops its load in epoch 140, so the slowdown can begin at any time of the next stay.
 #[test]
 fn leaderless_that_slows_down_while_the_token_bucket_is_empty_is_left_within_five_epochs() {
-    for fast_epoch_count in [1, 5, 20, 60] {
-        let mut fixture = create_narrow_fixture();
+    let cases = [1, 5, 20, 60].map(|count| LINK_CAPACITIES_PER_S.map(|capacity| (count, capacity)));
+    for &(fast_epoch_count, capacity_per_s) in cases.as_flattened() {
+        let mut fixture = create_limited_fixture(capacity_per_s);
         let mut stay_epoch_count = 0;
         let mut protocols = Vec::new();
         for epoch in 0..600 {
@@ -443,7 +468,8 @@ fn leaderless_that_slows_down_while_the_token_bucket_is_empty_is_left_within_fiv
             .count();
         assert!(
             slow_epoch_count <= 5,
-            "slow_epoch_count is {slow_epoch_count} with fast_epoch_count {fast_epoch_count}"
+            "slow_epoch_count is {slow_epoch_count} with fast_epoch_count {fast_epoch_count} and \
+             capacity_per_s {capacity_per_s}"
         );
     }
 }
@@ -473,23 +499,24 @@ fn slowdown_that_ends_during_its_trial_does_not_hide_the_next() {
 /// for coded replication.
 #[test]
 fn members_whose_load_also_changes_the_replication_mode_cannot_make_the_protocol_thrash() {
-    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
-    fixture.link_capacity_per_s = 45_000;
-    let mut epochs = Vec::new();
-    for _ in 0..1_000 {
-        let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
-        fixture.requests_per_s = if is_leaderless { 150_000 } else { 2_000 };
-        let mut input = fixture.create_input(|_, report| {
+    let switch_counts = [150_000, 40_000].map(|attack_per_s| {
+        let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+        fixture.link_capacity_per_s = 45_000;
+        let mut epochs = Vec::new();
+        for _ in 0..1_000 {
+            let is_leaderless = fixture.get_configuration().protocol == ProtocolKind::Leaderless;
+            fixture.requests_per_s = if is_leaderless { attack_per_s } else { 2_000 };
+            let mut input = fixture.create_input(|_, report| {
+                for lane in COLLUDERS {
+                    (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                }
+            });
             for lane in COLLUDERS {
-                (report.round_lag_us[lane], report.vote_lag_us[lane]) = (140_000, 140_000);
+                input.lane_request_counts[lane] = 1_900 * u32::from(is_leaderless);
             }
-        });
-        for lane in COLLUDERS {
-            input.lane_request_counts[lane] = 1_900 * u32::from(is_leaderless);
+            epochs.push(fixture.learner.decide(&input).configuration);
         }
-        epochs.push(fixture.learner.decide(&input).configuration);
-    }
-    let switch_count =
-        epochs.windows(2).filter(|pair| pair[0].protocol != pair[1].protocol).count();
-    assert!((2..=70).contains(&switch_count), "switch_count is {switch_count}");
+        count_protocol_switches(&epochs)
+    });
+    assert!(switch_counts.iter().all(|count| (2..=70).contains(count)), "{switch_counts:?}");
 }
