@@ -22,6 +22,8 @@ const SATURATED_THREAD_PERMILLE: u64 = 850;
 const THREAD_IDLE_WEIGHT: u64 = 3;
 /// The uplink's share that control traffic may take.
 const MAX_CONTROL_PERMILLE: u64 = 400;
+/// Limits the fall in one measurement, since the meter needs four to follow.
+const MIN_UPLINK_TARGET_PERCENT: u64 = 80;
 
 #[derive(Default)]
 pub(crate) struct TickController {
@@ -37,14 +39,16 @@ impl TickController {
             member_interval * environment.links.len() as u64,
             8,
         );
-        // Control traffic is about inversely proportional to the interval. The capacity is known
-        // best while the uplink is full, so this part falls slowly.
+        // Control traffic is at most inversely proportional to the interval. Once the learner has
+        // lengthened the block interval, it is a little below the limit at any tick. So a small
+        // headroom must suffice to end the tick.
         let interval = self.uplink_interval.max(MIN_TICK_INTERVAL);
         let target = interval * u64::from(environment.control_permille) / MAX_CONTROL_PERMILLE;
         // A full uplink hides how far the demand exceeds it, but its queue grows by that excess.
         let is_saturated = u64::from(environment.control_permille) > MAX_CONTROL_PERMILLE;
         let queue_target = if is_saturated { environment.egress_queue_us } else { 0 };
-        approach_target(&mut self.uplink_interval, target.max(queue_target), 32);
+        let min_target = self.uplink_interval * MIN_UPLINK_TARGET_PERCENT / 100;
+        approach_target(&mut self.uplink_interval, target.max(queue_target).max(min_target), 2);
     }
 
     pub fn get_interval(&self, config: &ReplicaConfig) -> Micros {

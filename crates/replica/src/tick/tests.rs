@@ -143,3 +143,14 @@ fn tick_follows_the_queue_of_an_uplink_that_control_traffic_fills() {
         assert!(expected.contains(&interval), "{interval} at {control_permille}");
     }
 }
+
+#[test]
+fn tick_ends_within_three_seconds_once_longer_blocks_fit_the_uplink() {
+    let (mut controller, config) = (TickController::default(), ReplicaConfig::default());
+    for (control_permille, expected) in [(900, 50_000..MAX_TICK_INTERVAL + 1), (350, 0..3_000)] {
+        let environment = Environment { control_permille, ..Default::default() };
+        (0..60).for_each(|_| controller.update_interval(&environment));
+        let interval = controller.get_interval(&config);
+        assert!(expected.contains(&interval), "{interval} at {control_permille}");
+    }
+}
