@@ -74,6 +74,41 @@ So residuals helped once, and the replay was wrong twice. The fix for noisy host
 **Not done.** The crate has 5,000 lines, against 5,300 before and a limit of 2,900: the monitor, the audit, the leader's rules and the choice of the replication mode remain as they were.
 The simulator's costs are not calibrated against this release on separate hosts, and no day is compared with the best static configuration.
 
+## The tick on thin uplinks
+
+The learner fits the block interval to a third of the uplink, so control traffic stays near 35% at any tick. The tick's controller assumed that the traffic is inversely proportional
+to the tick, aimed at 40%, and closed a 32nd of the gap in each measurement: 8% a second. It now closes half, and falls by at most a tenth.
+
+The worst correct bank's p99 in ms for seeds 0 to 2, at 0c92d005 and with that change alone, simulated on an idle 32-core machine:
+
+| Condition | Policy | Before | After |
+|---|---|---|---|
+| `uplink-20` | `learned` | 416, 451, 399 | 253, 253, 243 |
+| | `hotstuff2` | 272, 268, 247 | 229, 213, 215 |
+| | `sbft` | 287, 281, 261 | 253, 240, 246 |
+| | `leaderless` | 541, 506, 428 | 262, 247, 260 |
+| | `pbft` | 399, 344, 338 | 279, 299, 360 |
+| | `zyzzyva` | 389, 305, 350 | 326, 297, 313 |
+| `night` of `day-backbone` | `learned` | 241, 281, 303 | 164, 173, 172 |
+| | `zyzzyva:coded` | 175, 177, 182 | 156, 158, 158 |
+
+The regret of the medians fell from 1.55 to 1.18, which still misses 1.15: `learned` ends in `leaderless`. The change is not measured on real processes, whose capacity is estimated less exactly.
+
+Every other pair of runs that finished was identical. About half did not within the limit of 110 s, so these have fewer seeds:
+
+| Condition | `learned` | Comparison |
+|---|---|---|
+| `rtt-200` | 428, 424, 492 | |
+| `regions`, seed 2 | 297 | `zyzzyva` 297 |
+| Ten liars (`force_worst`) at 50 ms; on five regions; seed 2 | 228; 334 | `zyzzyva` 237; 315 |
+| `uneven-hosts.toml` at 50 ms; 200 ms | 403; 745, 717 | `model` the same |
+| The first five phases of `day-backbone`, each run alone, seed 2 | 172, 124, 424, 481, 128 | `zyzzyva:coded` 158, 132, 520, 397, 128 |
+
+That baseline still adapts its interval and receipt mode, so it is not a static configuration. The regret in `congested` is at least 1.21, and is not traced.
+
+**Fixed `leaderless` on five regions** had 569 ms at 833da7e5, with seed 0. Remote lanes were dropped as late in the step of the load and again 1.4 s later, and two epochs fell back to a leader.
+With all lanes active again, the p99 of all requests was about 270 ms. Why those lanes are late is not traced.
+
 ## The detailed rules at bcc580e8
 
 [The manual](../docs/learner.md) has the outline. These are the constants and special cases, for 31 members.
