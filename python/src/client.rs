@@ -205,14 +205,13 @@ impl Terminal {
         tag_key_file: Option<PathBuf>,
     ) -> PyResult<Self> {
         let cluster = cluster.get_state();
-        let genesis = cluster.get_genesis();
-        let bank = cluster.find_bank(&key.signer.get_verifying_key());
-        let replica = replica.or(bank.and_then(|bank| cluster.get_committee().find_replica(bank)));
-        let is_home_arbitrary = replica.is_none();
-        let replica = replica.unwrap_or(0);
-        let replica_count = genesis.members.len();
-        if usize::from(replica) >= replica_count {
-            return Err(create_value_error(ClientError::UnknownReplica { replica, replica_count }));
+        let public_key = key.signer.get_verifying_key();
+        let bank = cluster.find_bank(&public_key).filter(|bank| cluster.has_replica(bank.0));
+        let is_home_arbitrary = replica.is_none() && bank.is_none();
+        let replica = replica
+            .unwrap_or_else(|| cluster.get_committee().select_home_bank(bank, &public_key).0);
+        if !cluster.has_replica(replica) {
+            return Err(create_value_error(ClientError::UnknownReplica { replica }));
         }
         let timeout = timeout_s.map(Duration::try_from_secs_f64).transpose();
         let keys = RemittanceKeys::read_files(

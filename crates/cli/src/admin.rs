@@ -8,7 +8,7 @@ use serde_json::json;
 use wulan_client::Cluster;
 use wulan_types::{
     AccountId, ApprovedEnrolment, BankAction, BankId, DAY, Ed25519, Enrolment, Genesis, KeyRole,
-    MemberChange, Micros, Operation, PermissionUpdate, Permissions, PublicKey, SignatureScheme,
+    Micros, Operation, PermissionUpdate, Permissions, PublicKey, SignatureScheme,
 };
 
 use crate::files::{GenesisFile, read_key_file};
@@ -336,6 +336,6 @@ pub fn find_former_admin_bank(cluster: &Cluster, key: PublicKey) -> Option<BankI
     let first_keys =
         BankId::enumerate_rows(cluster.get_genesis().members.iter().map(|member| member.admin_key));
     let later_keys = (history.get_changes().iter().flat_map(|certified| &certified.change.members))
-        .map(|MemberChange::Update { bank, identity, .. }| (*bank, identity.admin_key));
+        .filter_map(|member| Some((member.get_bank(), member.get_identity()?.admin_key)));
     first_keys.chain(later_keys).find_map(|(bank, admin_key)| (admin_key == key).then_some(bank))
 }

@@ -87,7 +87,9 @@ fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -
         }
     };
     // Among the archives of a quorum, a correct one has each pruned segment.
-    let required_count = get_quorum(genesis.members.len()) - 1;
+    let required_count = get_quorum(
+        Home::read_key_history(home_directory, &config, &genesis)?.get_committee().get_size(),
+    ) - 1;
     let is_end_known = check.answered_peer_count as usize >= required_count
         || fetch_watermark(&config)
             .is_some_and(|watermark| watermark <= get_last_height(&status) + 1);

@@ -194,6 +194,12 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             )
         }
         ConsortiumAction::RemoveNode { node } => format!("close the links of node {node}"),
+        ConsortiumAction::SetMember { bank, node } => {
+            format!("make node {node} the member of bank {bank}, with a lane and a vote")
+        }
+        ConsortiumAction::RemoveMember { bank, min_member_count } => format!(
+            "remove bank {bank} from the committee, once that has {min_member_count} other members"
+        ),
         ConsortiumAction::Issue { account, amount } => format!("issue {amount} to {account}"),
         ConsortiumAction::Withdraw { account, amount } => {
             format!("withdraw {amount} from {account}")

@@ -97,7 +97,12 @@ impl ReplacementArguments {
         }
         if let Some(path) = &self.new_replica_key {
             if !path.exists() {
-                ReplicaSecrets::generate_keys(Some(bank)).write_file(path)?;
+                let committee = cluster.get_committee();
+                let node = committee.find_replica(bank).map(|member| committee.get_node(member));
+                let node =
+                    node.filter(|&node| usize::from(node) >= cluster.get_genesis().members.len());
+                ReplicaSecrets { node, ..ReplicaSecrets::generate_keys(Some(bank)) }
+                    .write_file(path)?;
             }
             let secrets = ReplicaSecrets::read_file(path)?;
             ensure!(
@@ -121,8 +126,8 @@ fn find_current_key(cluster: &Cluster, bank: BankId, role: KeyRole) -> Result<Pu
     let (history, participants) = (cluster.get_key_history(), cluster.get_participants());
     let record =
         participants.find_bank(bank).with_context(|| format!("bank {bank} does not exist"))?;
-    match history.get_committee().find_replica(bank) {
-        Some(member) => Ok(history.get_identities()[usize::from(member)].get_key(role)),
+    match history.find_identity(bank).filter(|_| cluster.has_replica(bank.0)) {
+        Some(identity) => Ok(identity.get_key(role)),
         None if role == KeyRole::Admin => Ok(record.admin_key),
         None => bail!("bank {bank} has no replica"),
     }
@@ -138,7 +143,7 @@ pub fn check_replacement(replacement: &KeyReplacement, cluster: &Cluster) -> Res
             "the new {role} key {key} lacks a valid proof of possession"
         );
         ensure!(
-            !history.get_identities().iter().any(|identity| identity.has_key(&key)),
+            !history.list_identities().any(|identity| identity.has_key(&key)),
             "the new {role} key {key} is already in use"
         );
         let known_key = find_current_key(cluster, bank, role)?;
@@ -192,7 +197,8 @@ pub fn warn_of_shared_addresses(
     new: &Addresses,
     printer: Printer,
 ) {
-    for (other_bank, Identity { addresses, .. }) in BankId::enumerate_rows(history.get_identities())
+    for (other_bank, Identity { addresses, .. }) in
+        history.get_committee().seats.iter().map(|seat| seat.bank).zip(history.list_identities())
     {
         for address in [&addresses.peer_address, &addresses.client_address] {
             if other_bank != bank && [&new.peer_address, &new.client_address].contains(&address) {
@@ -214,7 +220,7 @@ pub async fn wait_for_change(
     match operation {
         Operation::Bank(action) if let BankAction::SetAddresses(addresses) = &**action => {
             let has_addresses = |history: Arc<KeyHistory>| {
-                history.get_identities()[usize::from(bank)].addresses == *addresses
+                history.find_identity(bank).is_some_and(|own| own.addresses == *addresses)
             };
             let change = async {
                 while !terminal.client.refresh_key_history().await.is_ok_and(has_addresses) {
@@ -258,6 +264,8 @@ fn concerns_participants(action: &ConsortiumAction, terminal: &Terminal) -> bool
             ConsortiumAction::AddBank { .. }
                 | ConsortiumAction::AddNode(_)
                 | ConsortiumAction::RemoveNode { .. }
+                | ConsortiumAction::SetMember { .. }
+                | ConsortiumAction::RemoveMember { .. }
         ),
     }
 }
@@ -319,6 +327,7 @@ pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Resu
     let (mut text, mut members) = (String::new(), Vec::new());
     for (bank, record) in BankId::enumerate_rows(&participants.banks) {
         let (name, member) = (&record.name, committee.find_replica(bank));
+        let node = member.map(|member| committee.get_node(member));
         let labels = [
             (member.is_none(), ", no replica"),
             (record.is_closed, ", closed"),
@@ -326,9 +335,21 @@ pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Resu
         ];
         let labels: String = labels.iter().filter(|label| label.0).map(|label| label.1).collect();
         text += &format!("bank {bank}: {name}{labels}\n  admin key       {}\n", record.admin_key);
-        if let Some(member) = member {
-            let (node, identity) =
-                (committee.get_node(member), &history.get_identities()[usize::from(member)]);
+        match record.member_node {
+            requested if requested == node => {}
+            Some(requested) => {
+                text += &format!(
+                    "  pending         node {requested} becomes the member once it and a quorum are ready\n"
+                )
+            }
+            None => {
+                text += &format!(
+                    "  pending         it leaves once there are {} other members, and their quorum is ready\n",
+                    record.min_member_count
+                )
+            }
+        }
+        if let Some((node, identity)) = node.zip(history.find_identity(bank)) {
             text += &format!(
                 "  node            {node}\n{}",
                 describe_node(&NodeRecord::from_identity(bank, identity.clone()))
@@ -343,7 +364,7 @@ pub async fn run_members(arguments: TerminalArguments, printer: Printer) -> Resu
         text += &format!("node {node}: an observer{owner}\n{}", describe_node(record));
     }
     text += &match history.get_changes().last() {
-        None => "No key or address has changed since the genesis.".into(),
+        None => "No member, key or address has changed since the genesis.".into(),
         Some(latest) => format!(
             "Change {} is the latest, after block {} at {}. {} has the proofs.",
             latest.change.number,

@@ -8,7 +8,7 @@ use wulan_client::{Cluster, SecretKind};
 use wulan_node::{NodeConfig, ReplicaSecrets, create_home_with_config_text};
 use wulan_types::{
     BankId, BankRegistration, ConsortiumAction, Ed25519, NewBank, NewNode, NodeId,
-    NodeRegistration, SignatureScheme,
+    NodeRegistration, Seat, SignatureScheme, get_fault_bound,
 };
 
 use crate::HomeArguments;
@@ -161,8 +161,68 @@ fn check_new_node(cluster: &Cluster, new: &NewNode) -> Result<()> {
     new.bank.map_or(Ok(()), |bank| check_bank(cluster, bank))
 }
 
+/// Lists the members that are requested after `action`, if it concerns one.
+fn list_seats_after(cluster: &Cluster, action: &ConsortiumAction) -> Option<Vec<Seat>> {
+    let (bank, node) = match *action {
+        ConsortiumAction::SetMember { bank, node } => (bank, Some(node)),
+        ConsortiumAction::RemoveMember { bank, .. } => (bank, None),
+        _ => return None,
+    };
+    let participants = cluster.get_participants();
+    let others = participants.list_requested_seats().filter(|seat| seat.bank != bank);
+    Some(others.chain(node.map(|node| Seat { bank, node })).collect())
+}
+
+/// Tells an approver what `action` does to the fault tolerance.
+pub fn describe_committee(cluster: &Cluster, action: &ConsortiumAction) -> Option<String> {
+    let (seats, committee) = (list_seats_after(cluster, action)?, cluster.get_committee());
+    let replication = match committee.get_shard_code().supports_coding(&seats) {
+        true => "",
+        false => " Its shards rule out coded replication, which needs the least bandwidth.",
+    };
+    Some(format!(
+        "\nWith all known requests, the committee has {} members and tolerates {} faults; now it has {} and tolerates {}.{replication}",
+        seats.len(),
+        get_fault_bound(seats.len()),
+        committee.get_size(),
+        committee.get_fault_bound()
+    ))
+}
+
+fn check_member_request(
+    cluster: &Cluster,
+    action: &ConsortiumAction,
+    seats: &[Seat],
+) -> Result<()> {
+    match *action {
+        ConsortiumAction::SetMember { bank, node } => ensure!(
+            cluster
+                .get_participants()
+                .list_nodes()
+                .any(|(id, record)| (id, record.bank) == (node, Some(bank))),
+            "bank {bank} has no node {node}; `wulan members` fetches and lists the nodes"
+        ),
+        ConsortiumAction::RemoveMember { min_member_count, .. } => ensure!(
+            seats.len() >= min_member_count.into(),
+            "{} members would remain, expected at least {min_member_count}; submit `set-member` for the successors first",
+            seats.len()
+        ),
+        _ => {}
+    }
+    ensure!(
+        cluster.get_committee().get_shard_code().retains_history(seats),
+        "{} members would hold too few distinct shards to decode the stored remittances after {} faults",
+        seats.len(),
+        get_fault_bound(seats.len())
+    );
+    Ok(())
+}
+
 /// Names the defects that the cluster would report only as a code, after all approvals are collected.
 pub fn check_action(cluster: &Cluster, action: &ConsortiumAction) -> Result<()> {
+    if let Some(seats) = list_seats_after(cluster, action) {
+        return check_member_request(cluster, action, &seats);
+    }
     match action {
         ConsortiumAction::AddBank { registration, reference_limits } => {
             let new = &registration.value;

@@ -245,6 +245,25 @@ pub enum ProposeCommand {
         #[command(flatten)]
         proposal: ProposalArguments,
     },
+    /// Make an observer the member of its bank, in place of any other
+    SetMember {
+        #[arg(long, value_name = "INDEX")]
+        bank: BankId,
+        #[arg(long, value_name = "NUMBER")]
+        node: wulan_types::NodeId,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
+    /// Make a bank's member an observer; the bank keeps its accounts
+    RemoveMember {
+        #[arg(long, value_name = "INDEX")]
+        bank: BankId,
+        /// Wait until the committee has this many other members
+        #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(i64::from(wulan_types::MIN_MEMBER_COUNT)..))]
+        min_member_count: u16,
+        #[command(flatten)]
+        proposal: ProposalArguments,
+    },
     /// Close the links of an observer
     RemoveNode {
         #[arg(long, value_name = "NUMBER")]
@@ -477,6 +496,12 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         ProposeCommand::AddNode { path, proposal } => {
             (ConsortiumAction::AddNode(read_node_file(&path)?.into()), None, proposal)
         }
+        ProposeCommand::SetMember { bank, node, proposal } => {
+            (ConsortiumAction::SetMember { bank, node }, Some(bank), proposal)
+        }
+        ProposeCommand::RemoveMember { bank, min_member_count, proposal } => {
+            (ConsortiumAction::RemoveMember { bank, min_member_count }, Some(bank), proposal)
+        }
         ProposeCommand::RemoveNode { node, proposal } => {
             (ConsortiumAction::RemoveNode { node }, None, proposal)
         }
@@ -530,10 +555,11 @@ pub fn run_approve(arguments: ApproveArguments, printer: Printer) -> Result<Exit
     let bank = find_admin_bank(&cluster, key)?;
     ensure!(
         cluster.get_committee().find_replica(bank).is_some(),
-        "bank {bank} is not a member, so its approval would not count"
+        "bank {bank} is not a member, so its approval would not count; `wulan members` fetches new members"
     );
     check_action(&cluster, &file.proposal.action)?;
     let mut description = file.describe_proposal();
+    description.extend(crate::participants::describe_committee(&cluster, &file.proposal.action));
     if let ConsortiumAction::ReplaceKeys(replacement) = &file.proposal.action {
         check_replacement(replacement, &cluster)?;
         description += "\nAnyone can write such a proposal. Confirm its digest with that bank by another channel.";
@@ -558,7 +584,7 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
     let genesis = &terminal.genesis;
     let file = ProposalFile::read_file(&arguments.proposal_file, genesis)?;
     let digest = file.compute_digest();
-    let (mut approvals, mut banks) = (BTreeMap::new(), BTreeSet::new());
+    let mut approvals = BTreeMap::new();
     for path in &arguments.approval_files {
         let approval @ Approval { key, signature } = read_json_file(path, "an approval")?;
         let mut bank = resolve_admin_key(&terminal, key).await.ok();
@@ -579,17 +605,27 @@ pub async fn run_submit(arguments: SubmitArguments, printer: Printer) -> Result<
                 RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer)
             );
         };
-        approvals.insert(key, approval);
-        banks.insert(bank);
+        approvals.insert(key, (bank, approval));
     }
-    let quorum = terminal.cluster.get_committee().get_threshold(Threshold::Consent);
+    // The stored committee may precede a change of members.
+    _ = tokio::time::timeout(
+        crate::members::PARTICIPANTS_TIMEOUT,
+        terminal.client.refresh_key_history(),
+    )
+    .await;
+    let committee = terminal.cluster.get_committee();
+    approvals.retain(|_, (bank, _)| committee.find_replica(*bank).is_some());
+    let banks = BTreeSet::from_iter(approvals.values().map(|&(bank, _)| bank));
+    let quorum = committee.get_threshold(Threshold::Consent);
     ensure!(
         banks.len() >= quorum,
         "the approvals come from {} distinct banks, expected at least {quorum}",
         banks.len()
     );
-    let request =
-        ConsortiumRequest { proposal: file.proposal, approvals: approvals.into_values().collect() };
+    let request = ConsortiumRequest {
+        proposal: file.proposal,
+        approvals: approvals.into_values().map(|(_, approval)| approval).collect(),
+    };
     submit_admin_operation(
         &arguments.submission,
         &terminal,

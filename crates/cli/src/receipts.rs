@@ -340,10 +340,7 @@ pub fn verify_receipt(
     } else {
         let BlockCertificate { header, signatures } = &receipt.certificate;
         let keys = &committee.get_at_epoch(header.epoch).keys;
-        if signatures
-            .iter()
-            .any(|&(bank, _)| committee.is_retired_key(bank, &keys[usize::from(bank)]))
-        {
+        if signatures.iter().any(|&(bank, _)| committee.is_retired_key(&keys[usize::from(bank)])) {
             printer.print_note("note: a key that signed this receipt has since been replaced; if you got the receipt after that, confirm it with a new `wulan statement --day`");
         }
         let result = match receipt.proof.entry.get_late_return() {

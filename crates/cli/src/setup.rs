@@ -286,8 +286,12 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
     let key_path = arguments.replica_key.unwrap_or_else(|| home_directory.join(REPLICA_KEY_FILE));
     let secrets = ReplicaSecrets::read_file(&key_path)?;
     let ((node, bank), participants) = (secrets.find_node(genesis)?, cluster.get_participants());
-    let addresses = match history.get_committee().find_node(node) {
-        Some(member) => history.get_identities()[usize::from(member)].addresses.clone(),
+    let addresses = match history
+        .get_committee()
+        .find_node(node)
+        .and_then(|member| history.list_identities().nth(member.into()))
+    {
+        Some(identity) => identity.addresses.clone(),
         None => participants
             .nodes
             .get(&node)

@@ -27,7 +27,7 @@ pub struct TerminalArguments {
     pub key: PathBuf,
     #[command(flatten)]
     pub key_files: KeyFileArguments,
-    /// The index of the replica to try first [default: the key's or the account's bank]
+    /// The bank whose replica to try first [default: the key's or the account's bank]
     #[arg(long, env = "WULAN_REPLICA", value_name = "INDEX")]
     pub replica: Option<ReplicaId>,
     /// Read from the observer of this node.json instead, as far as its answers have a proof
@@ -69,16 +69,15 @@ impl TerminalArguments {
         let committee = cluster.get_committee();
         likely_bank.map(|bank| check_bank(&cluster, bank)).transpose()?;
         if let Some(replica) = self.replica {
-            let member_count = committee.get_size();
             ensure!(
-                usize::from(replica) < member_count,
-                "replica {replica} does not exist, expected an index below {member_count}"
+                cluster.has_replica(replica),
+                wulan_client::ClientError::UnknownReplica { replica }
             );
         }
         let observer =
             self.observer.as_deref().map(read_node_file).transpose()?.map(|own| own.value);
         let bank = cluster.find_bank(&public_key).or(likely_bank);
-        let replica = self.replica.or(bank.and_then(|bank| committee.find_replica(bank)));
+        let replica = self.replica.unwrap_or(committee.select_home_bank(bank, &public_key).0);
         let remittance_keys = self.key_files.read_keys(&self.key)?.into();
         let options = ClientOptions {
             timeout: self.timeout,
@@ -86,12 +85,7 @@ impl TerminalArguments {
             observer,
             ..ClientOptions::default()
         };
-        let client = Client::new(
-            cluster.clone(),
-            signer,
-            replica.unwrap_or_else(|| committee.select_replica(&public_key)),
-            options,
-        );
+        let client = Client::new(cluster.clone(), signer, replica, options);
         Ok(Terminal { client, cluster, genesis, public_key })
     }
 }

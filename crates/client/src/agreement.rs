@@ -29,7 +29,8 @@ pub(crate) struct ReplicaPoll<'a> {
     /// What each replica gets first.
     first_query: SharedQuery,
     started_at: Instant,
-    replica_count: usize,
+    /// From the home replica on.
+    replicas: Vec<ReplicaId>,
     asked_count: usize,
     /// They are asked, but the poll does not count on them.
     late_replicas: ReplicaSet,
@@ -45,13 +46,14 @@ impl<'a> ReplicaPoll<'a> {
 
     pub(crate) fn with_home(client: &'a Client, kind: QueryKind, home_replica: ReplicaId) -> Self {
         let late_replicas = client.0.state.lock().late_replicas;
+        let replicas = client.0.cluster.list_replicas(home_replica);
         let mut poll = Self {
             client,
             first_query: client.sign_shared_query(kind.clone()),
             kind,
-            home_replica,
+            home_replica: replicas[0],
             started_at: Instant::now(),
-            replica_count: client.0.cluster.get_committee().get_size(),
+            replicas,
             asked_count: 0,
             late_replicas,
             queries: FuturesUnordered::new(),
@@ -62,13 +64,12 @@ impl<'a> ReplicaPoll<'a> {
     }
 
     pub(crate) fn get_threshold(&self, threshold: Threshold) -> usize {
-        threshold.get_size(self.replica_count)
+        threshold.get_size(self.replicas.len())
     }
 
     /// Lists the replicas that have been asked, from the home replica on.
     fn list_asked(&self) -> impl Iterator<Item = ReplicaId> + use<> {
-        let ids = 0..self.replica_count as ReplicaId;
-        ids.cycle().skip(self.home_replica.into()).take(self.asked_count)
+        self.replicas.clone().into_iter().take(self.asked_count)
     }
 
     fn list_awaited(&self) -> ReplicaSet {
@@ -80,7 +81,7 @@ impl<'a> ReplicaPoll<'a> {
     /// Asks further replicas until f + 1 have answered or are expected to.
     fn ask_enough_replicas(&mut self) {
         let threshold = self.get_threshold(Threshold::ExecutionResult);
-        while self.asked_count < self.replica_count
+        while self.asked_count < self.replicas.len()
             && self.list_answers().len() + self.list_awaited().get_count() < threshold
         {
             self.ask_replicas(self.asked_count + 1);
@@ -120,11 +121,11 @@ impl<'a> ReplicaPoll<'a> {
         }
         self.ask_enough_replicas();
         if self.list_awaited().get_count() == 0 || self.list_refusals().next().is_some() {
-            self.ask_replicas(self.replica_count);
+            self.ask_replicas(self.replicas.len());
         }
         let query_timeout = self.client.get_query_timeout();
         let (replica, backoff, result) = loop {
-            let has_asked_all = self.asked_count == self.replica_count;
+            let has_asked_all = self.asked_count == self.replicas.len();
             let limit =
                 if has_asked_all { query_timeout } else { POLL_DELAY.min(query_timeout / 4) };
             let remaining_time = limit.saturating_sub(self.started_at.elapsed());
@@ -139,7 +140,7 @@ impl<'a> ReplicaPoll<'a> {
                 }
                 _ => {
                     self.record_late_replicas();
-                    self.ask_replicas(self.replica_count);
+                    self.ask_replicas(self.replicas.len());
                 }
             }
         };
@@ -192,7 +193,7 @@ impl<'a> ReplicaPoll<'a> {
             Some(Err(ClientError::Refused(reason))) if reason.is_transient() => false,
             result => result.is_some(),
         };
-        self.asked_count == self.replica_count
+        self.asked_count == self.replicas.len()
             && self.list_asked().all(|id| is_final(id) || self.is_known_silent(id))
     }
 
@@ -211,7 +212,7 @@ impl<'a> ReplicaPoll<'a> {
     /// Returns whether every replica has a result, or has had ample time for one.
     pub(crate) fn has_all_prompt_results(&self) -> bool {
         let has_all =
-            self.asked_count == self.replica_count && self.list_awaited().get_count() == 0;
+            self.asked_count == self.replicas.len() && self.list_awaited().get_count() == 0;
         (has_all && self.get_home_result().is_some())
             || self.started_at.elapsed() > STRAGGLER_TIMEOUT
     }

@@ -162,7 +162,29 @@ impl Cluster {
         replica: ReplicaId,
         read: impl FnOnce(&Identity) -> T,
     ) -> T {
-        self.verifier.read_history(|history| read(&history.get_identities()[usize::from(replica)]))
+        self.verifier.read_history(|history| {
+            read(history.find_identity(BankId(replica)).expect("the replica is or was a member"))
+        })
+    }
+
+    /// Lists the members' replicas in rotating order, from `first` or its successor on. Indexes
+    /// change with the committee, so this crate names a replica by the number of its bank.
+    pub fn list_replicas(&self, first: ReplicaId) -> Vec<ReplicaId> {
+        let mut replicas =
+            Vec::from_iter(self.get_committee().seats.iter().map(|seat| seat.bank.0));
+        let index = replicas.partition_point(|&replica| replica < first);
+        replicas.rotate_left(index);
+        replicas
+    }
+
+    /// Returns whether the bank with the number `replica` is a member.
+    pub fn has_replica(&self, replica: ReplicaId) -> bool {
+        self.find_signer(replica).is_some()
+    }
+
+    /// Returns the index under which `replica` signs.
+    pub(crate) fn find_signer(&self, replica: ReplicaId) -> Option<ReplicaId> {
+        self.verifier.read_history(|history| history.get_committee().find_replica(BankId(replica)))
     }
 
     /// Returns the bank of an admin key, or of a terminal that the genesis lists.

@@ -85,8 +85,8 @@ pub enum ClientError {
     InvalidOriginal(#[from] wulan_types::OriginalError),
     #[error(transparent)]
     Encryption(#[from] EncryptionError),
-    #[error("replica {replica} does not exist, expected an index below {replica_count}")]
-    UnknownReplica { replica: ReplicaId, replica_count: usize },
+    #[error("replica {replica} does not exist, expected the number of a member bank")]
+    UnknownReplica { replica: ReplicaId },
     #[error("cannot connect to replica {replica} at {address}: {reason}")]
     Connection { replica: ReplicaId, address: String, reason: String },
     #[error("the replicas refused the query: {0}")]

@@ -227,7 +227,7 @@ impl Client {
         };
         if chunk.receipts.lock().values().any(|receipt| receipt.remittance.is_none()) {
             let searches =
-                Vec::from_iter(self.0.cluster.get_committee().get_ids().map(|replica| {
+                Vec::from_iter(self.0.cluster.list_replicas(0).into_iter().map(|replica| {
                     chunk.find_remittances(move |query| self.send_query_to(query, Some(replica)))
                 }));
             _ = timeout(STRAGGLER_TIMEOUT, join_all(searches)).await;
@@ -238,8 +238,9 @@ impl Client {
     /// Asks each replica in turn until `chunk` is complete. A faulty replica that sends one receipt
     /// per answer never causes a failover.
     async fn hedge_chunk(&self, chunk: &ReceiptChunk) {
-        let mut replicas = Vec::from_iter(self.0.cluster.get_committee().get_ids().map(Some));
-        replicas.rotate_left(usize::from(self.0.home_replica) + 1);
+        let mut replicas = Vec::from_iter(
+            self.0.cluster.list_replicas(self.0.home_replica + 1).into_iter().map(Some),
+        );
         // `None` is the pause before each round.
         replicas.insert(0, None);
         // A feed has left the home replica only because that is slow.

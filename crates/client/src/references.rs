@@ -99,8 +99,9 @@ impl Client {
         bank: BankId,
         subjects: &[StatusSubject],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let replica =
-            self.0.cluster.get_committee().find_replica(bank).ok_or(ClientError::Timeout)?;
+        let replica = Some(bank.0)
+            .filter(|&own| self.0.cluster.has_replica(own))
+            .ok_or(ClientError::Timeout)?;
         let mut result = Vec::new();
         while let Some(chunk) = subjects[result.len()..].chunks(MAX_STATUS_SUBJECTS).next() {
             let query = QueryKind::PaymentStatuses { subjects: chunk.to_vec() };

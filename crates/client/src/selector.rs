@@ -5,6 +5,8 @@ mod breaker;
 mod budget;
 mod latency;
 
+use std::sync::LazyLock;
+
 use wulan_types::{Micros, ReplicaId, SECOND, get_fault_bound};
 
 use self::breaker::CircuitBreaker;
@@ -29,11 +31,11 @@ struct ReplicaState {
     next_probe_at: Micros,
 }
 
-/// Every `replica` argument is a member.
 pub(crate) struct ReplicaSelector {
     pub latency: LatencyEstimate,
     budget: RetryBudget,
     replicas: Vec<ReplicaState>,
+    fault_bound: usize,
 }
 
 impl ReplicaSelector {
@@ -42,14 +44,27 @@ impl ReplicaSelector {
             latency: LatencyEstimate::default(),
             budget: RetryBudget::new(get_fault_bound(replica_count)),
             replicas: vec![ReplicaState::default(); replica_count],
+            fault_bound: get_fault_bound(replica_count),
+        }
+    }
+
+    /// Follows a committee of `replicas`.
+    pub fn set_replicas(&mut self, replicas: &[ReplicaId]) {
+        let fault_bound = get_fault_bound(replicas.len());
+        if std::mem::replace(&mut self.fault_bound, fault_bound) != fault_bound {
+            self.budget = RetryBudget::new(fault_bound);
         }
     }
 
     fn get_state(&self, replica: ReplicaId) -> &ReplicaState {
-        &self.replicas[usize::from(replica)]
+        static UNUSED: LazyLock<ReplicaState> = LazyLock::new(ReplicaState::default);
+        self.replicas.get(usize::from(replica)).unwrap_or(&UNUSED)
     }
 
     fn get_state_mut(&mut self, replica: ReplicaId) -> &mut ReplicaState {
+        if self.replicas.len() <= usize::from(replica) {
+            self.replicas.resize(usize::from(replica) + 1, ReplicaState::default());
+        }
         &mut self.replicas[usize::from(replica)]
     }
 
@@ -83,7 +98,7 @@ impl ReplicaSelector {
     /// Returns whether f + 1 replicas are busy, and so a correct one.
     pub fn is_overloaded(&self, now: Micros) -> bool {
         let busy_count = self.replicas.iter().filter(|state| now < state.busy_until).count();
-        busy_count > get_fault_bound(self.replicas.len())
+        busy_count > self.fault_bound
     }
 
     /// Returns whether a replica that is not busy has just answered.
@@ -106,7 +121,7 @@ impl ReplicaSelector {
 
     /// Returns whether the avoided `replica` gets a probe, which it does once in `interval`.
     pub fn claim_probe(&mut self, now: Micros, replica: ReplicaId, interval: Micros) -> bool {
-        let state = &mut self.replicas[usize::from(replica)];
+        let Some(state) = self.replicas.get_mut(usize::from(replica)) else { return false };
         let is_due = state.breaker.is_half_open(now)
             && now >= state.next_probe_at.max(state.delayed_until)
             && self.budget.claim_copy(now, false);

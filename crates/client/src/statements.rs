@@ -75,7 +75,7 @@ impl Client {
         let (committee, started_at) = (self.0.cluster.get_committee(), Instant::now());
         let (threshold, mut remaining_count) =
             (committee.get_threshold(Threshold::ExecutionResult), committee.get_size());
-        let replicas = committee.get_ids().cycle().skip(self.0.home_replica.into());
+        let replicas = self.0.cluster.list_replicas(self.0.home_replica).into_iter();
         // f replicas that never finish leave one permit, which passes through all the others.
         let permits = Semaphore::new(threshold);
         let mut results: FuturesUnordered<_> = (replicas.take(remaining_count))

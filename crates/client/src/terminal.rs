@@ -26,11 +26,14 @@ use self::window::{MAX_BACKPRESSURE_DELAY, RequestWindow};
 use crate::Cluster;
 
 /// The state machine of one terminal. All terminals of a [`Cluster`] use one monotonic clock, and
-/// every `replica` argument is a member.
+/// every `replica` argument is the number of a bank that is or was a member.
 pub struct Terminal {
     cluster: Arc<Cluster>,
     signer: Arc<dyn ClientSigner>,
     router: Router,
+    home_replica: ReplicaId,
+    /// That of the committee that `router` has.
+    change_count: u32,
     submissions: BTreeMap<Ticket, Box<Submission>>,
     window: RequestWindow,
     /// The certificate of the last full receipt on each connection.
@@ -51,12 +54,12 @@ impl Terminal {
         signer: Arc<dyn ClientSigner>,
         home_replica: ReplicaId,
     ) -> Self {
+        let (change_count, replicas) = (cluster.get_change_count(), cluster.list_replicas(0));
+        cluster.lock_selector().set_replicas(&replicas);
         Self {
-            router: Router::new(
-                cluster.get_committee().get_size(),
-                &signer.get_verifying_key(),
-                home_replica,
-            ),
+            home_replica,
+            change_count,
+            router: Router::new(replicas, &signer.get_verifying_key(), home_replica),
             cluster,
             signer,
             submissions: BTreeMap::new(),
@@ -67,6 +70,15 @@ impl Terminal {
             last_created_at: 0,
             clock_step_count: 0,
             submission_count: 0,
+        }
+    }
+
+    fn follow_committee(&mut self) {
+        let change_count = self.cluster.get_change_count();
+        if std::mem::replace(&mut self.change_count, change_count) != change_count {
+            let replicas = self.cluster.list_replicas(self.home_replica);
+            self.cluster.lock_selector().set_replicas(&replicas);
+            self.router.set_replicas(&replicas, self.home_replica);
         }
     }
 
@@ -152,6 +164,7 @@ impl Terminal {
         routing: Routing,
         timeout: Micros,
     ) -> Ticket {
+        self.follow_committee();
         let ticket = self.create_ticket(digest);
         let mut submission = Box::new(Submission {
             routing,
@@ -199,6 +212,7 @@ impl Terminal {
 
     /// Retries or ends the submission if its deadline has passed.
     pub fn handle_timer(&mut self, now: Micros, ticket: Ticket) {
+        self.follow_committee();
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
         if now >= submission.expires_at {
             self.complete_submission(ticket, Completion::Timeout);

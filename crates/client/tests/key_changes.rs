@@ -61,7 +61,12 @@ fn create_changes_from(genesis_keys: TestCluster) -> (Vec<TestCluster>, Vec<Cert
         };
         let committee = keys.committee.create_successor(&header, &change).into();
         let certificate = certify_header(&keys, header);
-        changes.push(CertifiedChange { change, record_digest, certificate });
+        changes.push(CertifiedChange {
+            change,
+            record_digest,
+            certificate,
+            acceptances: Vec::new(),
+        });
         generations.push(TestCluster { committee, ..keys });
     }
     (generations, changes)
@@ -328,18 +333,6 @@ fn retired_keys_forge_no_receipt_from_before_their_retirement() {
     assert!(
         !create_cluster(keys, &changes).verify_receipt(&receipt),
         "the forged receipt verifies"
-    );
-}
-
-#[test]
-fn new_key_is_not_active_because_an_upgrade_has_moved_its_lane() {
-    let committee = &create_changes().0[1].committee;
-    let count_active_keys =
-        |position| committee.list_active_keys(&[Tip { position, ..Tip::default() }; 4]).len();
-    assert_eq!(
-        [50, 51, wulan_types::UPGRADE_LANE_POSITION, wulan_types::UPGRADE_LANE_POSITION + 1]
-            .map(count_active_keys),
-        [3, 4, 3, 4]
     );
 }
 

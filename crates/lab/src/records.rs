@@ -188,8 +188,19 @@ pub struct Observations {
     pub faults: Vec<FaultRecord>,
     #[serde(default)]
     pub days: Vec<DayRecord>,
+    #[serde(default)]
+    pub committees: Vec<CommitteeRecord>,
     /// Each fails the check, such as a replica that exited by itself.
     pub failures: Vec<String>,
+}
+
+/// The genesis committee of a scenario with changes, or the result of one change.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct CommitteeRecord {
+    pub since_s: f64,
+    pub banks: Vec<ReplicaId>,
+    pub nodes: Vec<wulan_types::NodeId>,
+    pub fault_bound: usize,
 }
 
 /// The end of one business day of a scenario with a back office.
@@ -215,6 +226,7 @@ impl Observations {
         self.usage.extend(other.usage);
         self.faults.extend(other.faults);
         self.days.extend(other.days);
+        self.committees.extend(other.committees);
         self.failures.extend(other.failures);
     }
 }

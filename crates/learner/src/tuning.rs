@@ -53,6 +53,11 @@ impl Tuning {
         }
     }
 
+    pub fn set_replica_count(&mut self, replica_count: usize) {
+        self.replica_count = replica_count as u64;
+        self.delayed_lanes.clear();
+    }
+
     pub fn update_from_conditions(&mut self, conditions: &Conditions) {
         self.round_trip_us = conditions.round_trip_us.into();
         self.least_round_trip_us = conditions.least_round_trip_us.into();

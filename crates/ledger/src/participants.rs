@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    BankId, BankRecord, DecodeError, MAX_BANK_COUNT, NewBank, NewNode, NodeId, NodeRecord,
-    Participants, ReferenceLimits, Rejection,
+    BankId, BankRecord, DecodeError, MAX_BANK_COUNT, MIN_MEMBER_COUNT, NewBank, NewNode, NodeId,
+    NodeRecord, Participants, ReferenceLimits, Rejection, Seat,
 };
 
 use crate::limits::require_condition;
@@ -92,6 +92,34 @@ impl State {
             || self.totals.participants.banks.iter().any(|bank| bank.member_node == Some(node));
         require_condition(!is_member, Rejection::InvalidArgument)?;
         self.get_node_mut(node)?.is_removed = true;
+        Ok(())
+    }
+
+    /// Names the next member of `bank`. The chain state hands over once enough nodes are ready.
+    pub fn request_member(
+        &mut self,
+        bank: BankId,
+        node: Option<NodeId>,
+        min_member_count: u16,
+    ) -> Result<(), Rejection> {
+        let participants = &self.totals.participants;
+        let mut seats =
+            Vec::from_iter(participants.list_requested_seats().filter(|seat| seat.bank != bank));
+        seats.extend(node.map(|node| Seat { bank, node }));
+        let is_valid = match node {
+            Some(node) => participants
+                .list_nodes()
+                .any(|(id, record)| (id, record.bank) == (node, Some(bank))),
+            None => {
+                (usize::from(MIN_MEMBER_COUNT)..=seats.len()).contains(&min_member_count.into())
+            }
+        };
+        require_condition(
+            is_valid && self.committee.get_shard_code().retains_history(&seats),
+            Rejection::InvalidArgument,
+        )?;
+        let record = self.get_bank_mut(bank)?;
+        (record.member_node, record.min_member_count) = (node, min_member_count);
         Ok(())
     }
 

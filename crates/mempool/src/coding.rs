@@ -8,7 +8,8 @@ use wulan_types::{Batch, BatchId, ReplicaId, ReplicaSet};
 #[derive(Debug, Clone)]
 pub enum CodingTask {
     /// Creates each member's shard form from the full form of an own batch.
-    Encode { batch: Arc<Batch>, verifiers: ReplicaSet },
+    Encode { batch: Arc<Batch>, verifiers: ReplicaSet, shard_indexes: Vec<ReplicaId> },
+
     /// Decodes the share of `member` from other members' shard forms of the batch `id`.
     Recover { id: BatchId, forms: Vec<Arc<Batch>>, member: ReplicaId },
 }
@@ -32,8 +33,16 @@ impl CodingTask {
 
     pub fn run_task(self) -> CodingResult {
         match self {
-            Self::Encode { batch, verifiers } => {
-                let forms = batch.create_shares(verifiers).into_iter().flatten().map(Arc::new);
+            Self::Encode { batch, verifiers, shard_indexes } => {
+                let verifiers =
+                    verifiers.list_members().map(|id| shard_indexes[usize::from(id)]).collect();
+                let shares = Vec::from_iter(
+                    batch.create_shares(verifiers).into_iter().flatten().map(Arc::new),
+                );
+                let forms = shard_indexes
+                    .iter()
+                    .filter_map(|&index| shares.get(usize::from(index)).cloned());
+
                 CodingResult::Encoded { id: batch.id, forms: forms.collect() }
             }
             Self::Recover { id, forms, member } => {

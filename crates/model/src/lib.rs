@@ -3,6 +3,7 @@
 //! Each model has the product's rules, and takes at most one [`Defect`], which the search must find.
 //! `docs/model-checking.md` lists the abstractions and the bounds.
 
+pub mod handover;
 pub mod lane;
 mod membership;
 pub mod references;
@@ -82,6 +83,21 @@ pub enum Defect {
     UnmaskedAncestor,
     /// Early receipts: a signer keeps the token key of a member whose replica keys were replaced.
     TokenKeyOutlivesReplacement,
+
+    /// Handover: the certificate of the last block suffices to enter the next committee.
+    HandoverWithoutAcceptances,
+    /// Handover: f acceptances suffice.
+    WeakAcceptance,
+    /// Handover: a whole quorum must accept, even if one of it waits for new keys.
+    AcceptanceByReplacedMember,
+    /// Handover: a restart loses the block that a member has accepted.
+    AcceptanceBeforeSync,
+    /// Handover: a removed node stops once it has certified the last block.
+    EarlyDeparture,
+    /// Handover: a member of the old committee stops voting once it has executed the last block.
+    EarlyRetirement,
+    /// Handover: every process skips the handshake of the committee that it enters.
+    SkippedHandshake,
 
     /// References: the ledger accepts a payment of any age.
     PaymentNeverExpires,

@@ -7,7 +7,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use parking_lot::RwLock;
 use wulan_network::{Network, NetworkConfig, Outgoing, Peer, Priority, Receiver};
-use wulan_replica::{Event, PeerMessage, Roster};
+use wulan_replica::{CommitteeTag, Event, PeerMessage, Roster};
 use wulan_types::{
     KeyGeneration, LinkMeasurement, NO_REPLICA, NodeId, Recipients, encode, encode_into,
 };
@@ -40,16 +40,21 @@ impl Decoder {
 }
 
 impl Receiver for Decoder {
-    fn handle_message(&self, from: NodeId, key_generation: KeyGeneration, frame: Bytes) {
+    fn handle_message(&self, from: NodeId, key_generation: KeyGeneration, mut frame: Bytes) {
         if wulan_migration::is_upgrade_message(&frame) {
             return self.upgrade_inbox.handle_message(from, key_generation, frame);
         }
         let byte_count = frame.len();
+        let committee_tag =
+            CommitteeTag::from_le_bytes(frame.last_chunk().copied().unwrap_or_default());
+        frame.truncate(byte_count.saturating_sub(size_of::<CommitteeTag>()));
         let key_table = self.key_table.read().clone();
         match PeerMessage::decode(frame, &key_table) {
-            Ok(message) => {
-                self.push_event(from, Event::Peer { from, key_generation, message }, byte_count)
-            }
+            Ok(message) => self.push_event(
+                from,
+                Event::Peer { from, key_generation, committee_tag, message },
+                byte_count,
+            ),
             Err(error) => {
                 self.counters.malformed_peer_messages.inc();
                 tracing::debug!(from, %error, "dropped a peer's message");
@@ -96,7 +101,7 @@ impl Peers {
         *self.roster.write() = roster;
     }
 
-    /// Encodes `message` once for all its recipients.
+    /// Encodes `message` once for all its recipients. The tag of its committee follows it.
     pub fn encode_message(
         &self,
         roster: &Roster,
@@ -104,14 +109,17 @@ impl Peers {
         message: &PeerMessage,
     ) -> Outgoing {
         let priority = message.get_priority();
-        let bytes = match priority {
+        let mut bytes = match priority {
             Priority::Control => encode(message),
             Priority::Batch | Priority::Bulk => encode_exactly(message),
         };
+        bytes.extend(roster.committee_tag.to_le_bytes());
         let recipients = roster.list_nodes(recipients);
         if let Some(&recipient) = recipients.first() {
-            let [own_id, recipient] = [roster.own_node, recipient]
-                .map(|node| roster.find_member(node).unwrap_or(NO_REPLICA));
+            let (own_id, recipient) = (
+                roster.find_member(roster.own_node).unwrap_or(NO_REPLICA),
+                roster.get_shard_holder(recipient),
+            );
             let label = [("class", message.get_traffic_class(own_id, recipient))];
             let byte_count = (bytes.len() * recipients.len()) as u64;
             self.counters.sent_message_bytes.get_or_create(&label).inc_by(byte_count);
@@ -151,7 +159,10 @@ pub(crate) fn list_peers(roster: &Roster) -> Vec<Peer> {
 pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Network> {
     let peers = list_peers(&Roster::new(home.node_id, &home.key_history, None));
     let mut options = home.config.network.clone();
-    options.select_thread_count(home.config.get_thread_count(), home.genesis.members.len());
+    options.select_thread_count(
+        home.config.get_thread_count(),
+        home.key_history.get_committee().get_size(),
+    );
     let config = NetworkConfig {
         own_index: home.node_id,
         cluster_id: home.key_history.get_committee().cluster_id.0,
@@ -167,7 +178,8 @@ pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Ne
 
 /// Sizes the buffer first, so that a large payload is copied once.
 fn encode_exactly(message: &PeerMessage) -> Vec<u8> {
-    let mut bytes = Vec::with_capacity(borsh::object_length(message).unwrap_or(0));
+    let mut bytes =
+        Vec::with_capacity(borsh::object_length(message).unwrap_or(0) + size_of::<CommitteeTag>());
     encode_into(&mut bytes, message);
     bytes
 }

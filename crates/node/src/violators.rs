@@ -20,7 +20,7 @@ struct Record {
     suspension_duration: AtomicU64,
 }
 
-/// One record for each member. A race between threads can only change a suspension's duration.
+/// One record for each node. A race between threads can only change a suspension's duration.
 pub struct Violators(Vec<Record>);
 
 impl Violators {

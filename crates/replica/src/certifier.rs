@@ -12,8 +12,7 @@ use crate::executor::ExecutedBlock;
 use crate::{HeightSignature, PeerMessage};
 
 /// Uncertified blocks stay in memory, so execution pauses at this many, or at these bytes of entries.
-/// Neither is a setting: whoever has certified as much as a key change's signer must reach its block.
-pub(crate) const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
+const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
 const MAX_UNCERTIFIED_BYTES: usize = 256 << 20;
 /// How far above the executed height signatures are kept.
 const EARLY_HEIGHT_COUNT: u64 = 256;
@@ -120,7 +119,7 @@ impl Certifier {
         let height = certificate.header.height;
         match self.get_block_mut(height) {
             Some(block) if block.executed.block.header != certificate.header => {
-                // Execution retires keys before the change has a certificate to prove blocks with.
+                // Retired keys can certify any header.
                 if !context.get_committee().is_retired_epoch(certificate.header.epoch) {
                     context.stop_replica(format!(
                         "the executed header of block {height} differs from the certified header"
@@ -156,11 +155,16 @@ impl Certifier {
         self.blocks.get_mut(height.checked_sub(self.certified_height + 1)? as usize)
     }
 
-    /// Signs the blocks up to `max_height` that have become durable, and retransmits during a stall.
-    pub fn sign_headers(&mut self, context: &mut Context, max_height: Height) {
+    /// Drops the signatures of a committee that has ended. Downloads supply the missing certificates.
+    pub fn drop_signatures(&mut self) {
+        (self.unsigned, self.collectors) = Default::default();
+        self.blocks.iter_mut().for_each(|block| block.own_signature = None);
+    }
+
+    /// Signs the blocks that have become durable, and retransmits during a stall.
+    pub fn sign_headers(&mut self, context: &mut Context) {
         while let Some(oldest) =
             self.unsigned.first_entry().filter(|oldest| context.is_synced(oldest.get().0))
-            && *oldest.key() <= max_height
         {
             let (height, (_, digest)) = oldest.remove_entry();
             let signature = HeightSignature {

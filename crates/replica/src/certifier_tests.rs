@@ -29,6 +29,8 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
     let signers = [0, 1, 2, 3].map(|id| HashScheme.create_signer(&derive_seed("signing", id, 0)));
     let keys = signers.iter().map(|signer| signer.get_public_key()).collect();
     let committee = Committee {
+        seats: wulan_types::Seat::list_first(4),
+        shard_code: wulan_types::testing::TestCluster::new(4).committee.shard_code,
         transport_keys: Vec::new(),
         cluster_id: Digest([0; 32]),
         keys,

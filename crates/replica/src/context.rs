@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     BankId, Batch, BatchId, Committee, Digest, Environment, Epoch, Generations, Genesis, Height,
-    KeyHistory, Keyring, Micros, NO_REPLICA, Recipients, Record, Refusal, ReplicaId, RulesVersion,
-    SECOND, ServerMessage, Threshold,
+    KeyHistory, Keyring, Micros, NO_REPLICA, NodeId, Recipients, Record, Refusal, ReplicaId,
+    RulesVersion, SECOND, ServerMessage, Signer, Threshold,
 };
 
 use crate::early_receipts::EarlyReceipts;
@@ -17,13 +17,34 @@ use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
 use crate::{Action, ConnectionId, Job, PeerMessage, ReplicaConfig, Roster, Setup};
 
+/// How the executed state relates to the latest committee that has taken over.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum CommitteePhase {
+    /// The next block is an earlier committee's.
+    Behind,
+    Current,
+    /// The committee's last block has executed, and the next committee has yet to accept it.
+    Ending,
+}
+
+fn find_own_id(committee: &Committee, node: NodeId, signer: &dyn Signer) -> ReplicaId {
+    let id = committee
+        .find_node(node)
+        .filter(|&id| committee.keys[usize::from(id)] == signer.get_public_key());
+    id.unwrap_or(NO_REPLICA)
+}
+
 pub(crate) struct Context {
     pub now: Micros,
     pub genesis: Arc<Genesis>,
-    /// Its committee has every change that is certified or executed here.
+    /// Its committee is that of `key_history`: the latest that is known to have taken over.
     pub keyring: Keyring,
     pub key_history: Arc<KeyHistory>,
+    pub phase: CommitteePhase,
+    /// Whether this observer is to become a member, and so stores its shards.
+    pub is_candidate: bool,
     pub own_bank: Option<BankId>,
+    secret: [u8; 32],
     pub roster: Arc<Roster>,
     /// The peers' keys in `keyring`, and their incarnations in the executed state.
     pub generations: Generations,
@@ -55,14 +76,17 @@ pub(crate) struct Context {
 
 impl Context {
     pub fn new(setup: Setup) -> Self {
-        let replica_count = setup.keyring.committee.get_size();
         let mut history = KeyHistory::new(&setup.genesis, setup.keyring.committee.scheme.clone());
         history.add_changes(&setup.key_changes).expect("the driver has verified key_changes");
         let committee = history.get_committee().clone();
-        let own_id = committee.find_node(setup.node_id).unwrap_or(NO_REPLICA);
+        let replica_count = committee.get_size();
+        let own_id = find_own_id(&committee, setup.node_id, &*setup.keyring.signer);
         Self {
             now: 0,
             own_bank: setup.bank,
+            phase: CommitteePhase::Behind,
+            is_candidate: false,
+            secret: setup.secret,
             roster: Roster::new(setup.node_id, &history, None).into(),
             early_receipts: EarlyReceipts::new(own_id, replica_count, &setup.secret),
             genesis: setup.genesis,
@@ -89,6 +113,53 @@ impl Context {
             deferred_messages: Vec::new(),
             unsynced_batches: VecDeque::new(),
         }
+    }
+
+    /// Replaces all that names a member by its index. Messages that have not left yet are dropped.
+    pub fn enter_committee(&mut self, history: Arc<KeyHistory>) {
+        let committee = history.get_committee().clone();
+        let (previous, count) = (&self.keyring.committee, committee.get_size());
+        let ids = Vec::from_iter(
+            committee.keys.iter().map(|key| previous.keys.iter().position(|own| own == key)),
+        );
+        let links = &self.environment.links;
+        self.environment.links = ids
+            .iter()
+            .map(|id| id.and_then(|id| links.get(id).copied()).unwrap_or_default())
+            .collect();
+        self.peers.reorder_peers(&ids);
+        self.fetches.reset_peers(count);
+        self.keyring.own_id = find_own_id(&committee, self.roster.own_node, &*self.keyring.signer);
+        self.generations = Generations::new(count);
+        self.early_receipts = EarlyReceipts::new(self.keyring.own_id, count, &self.secret);
+        self.deferred_messages.clear();
+        self.actions.retain(|action| {
+            !matches!(
+                action,
+                Action::Send { .. } | Action::VerifyBatch(_) | Action::VerifyForward { .. }
+            )
+        });
+        self.actions.extend([
+            Action::SetKeyHistory(history.clone()),
+            Action::SetCommittee(committee.clone()),
+        ]);
+        (self.keyring.committee, self.key_history, self.phase) =
+            (committee, history, CommitteePhase::Behind);
+    }
+
+    /// Returns whether the mempool and the protocols are those of this member in its committee.
+    pub fn has_lanes(&self) -> bool {
+        !self.is_observer() && self.phase != CommitteePhase::Behind
+    }
+
+    /// Returns whether the executed state also has the indexes of that committee.
+    pub fn is_current_member(&self) -> bool {
+        !self.is_observer() && self.phase == CommitteePhase::Current
+    }
+
+    /// Returns the number of the own bank, which selects the own shards.
+    pub fn get_shard_holder(&self) -> u16 {
+        self.own_bank.map_or(NO_REPLICA, |bank| bank.0)
     }
 
     /// Returns whether this node has no lane and no vote.
@@ -136,6 +207,8 @@ impl Context {
     }
 
     pub fn set_environment(&mut self, mut environment: Environment) {
+        // The driver may have measured the links of the previous committee.
+        environment.links.resize(self.get_committee().get_size(), Default::default());
         self.tick_controller.update_interval(&environment);
         let tick_interval = self.get_tick_interval();
         let median = self.select_median(tick_interval, |id| self.get_peer_tick_interval(id));

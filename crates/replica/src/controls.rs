@@ -24,6 +24,7 @@ impl ChainState {
         &mut self,
         committee: &Committee,
         parameters: &Parameters,
+        participants: &wulan_types::Participants,
         batch: &BatchId,
         control: &Control,
     ) {
@@ -40,6 +41,9 @@ impl ChainState {
             // A rejoin earlier in this block may have ended the batch's incarnation.
             &Control::ArchivedHeight(height) if get_incarnation(batch.position) == incarnation => {
                 self.history.set_archived_height(lane, height)
+            }
+            Control::Readiness(readiness) => {
+                self.apply_readiness(committee, participants, lane, readiness)
             }
             Control::LaneUsage(report) => self.history.add_usage_report(lane, report),
             Control::Report(_)
@@ -73,7 +77,7 @@ impl ChainState {
         }
     }
 
-    fn verify_record(&mut self, lane: ReplicaId, is_valid: impl FnOnce() -> bool) -> bool {
+    pub fn verify_record(&mut self, lane: ReplicaId, is_valid: impl FnOnce() -> bool) -> bool {
         let carrier = &mut self.members[usize::from(lane)];
         carrier.has_forged = carrier.has_forged || !is_valid();
         !carrier.has_forged
@@ -164,6 +168,7 @@ impl ChainState {
         // No epoch decided after a fresh nonce was ordered can hold a forgotten vote.
         member.first_voting_epoch = latest_epoch + 1;
         member.rejoin_nonce = rejoin.value.nonce;
+        member.has_unused_key = false;
         // The archive may have been on the lost disk.
         self.history.set_archived_height(rejoin.signer, 0);
     }

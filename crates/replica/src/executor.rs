@@ -144,6 +144,7 @@ impl Executor {
         };
         frontier.add_batches(committee, &cut, &batches);
         let common_rules_version = state.common_rules_version;
+        let active_keys = state.list_active_keys(&frontier.tips);
         let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
@@ -156,7 +157,7 @@ impl Executor {
                 .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
         self.ledger.set_common_rules_version(common_rules_version);
         self.ledger.set_committee(committee);
-        self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
+        self.ledger.set_active_keys(active_keys);
         let execution = self.ledger.execute_batches(height, frontier.time.ledger_time, requests)?;
         let tree = MerkleTree::new(&execution.entries);
         let rows = BlockRows::new(&execution.entries, &tree, execution.net_positions.len());
@@ -227,14 +228,23 @@ impl TentativeBlock {
         let time_step = frontier.time.ledger_time - state.ledger_time;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {
-            batch
-                .controls
-                .iter()
-                .for_each(|control| state.apply_control(committee, parameters, &batch.id, control));
+            batch.controls.iter().for_each(|control| {
+                state.apply_control(
+                    committee,
+                    parameters,
+                    &execution.participants,
+                    &batch.id,
+                    control,
+                )
+            });
         }
         state.input.rules_version = state.select_rules_version(execution.approved_rules_version);
-        state.input.pinned_replication = execution.pinned_replication;
-        state.adopt_identities(&execution);
+        state.decide_change(committee, &execution);
+        state.input.pinned_replication = if state.supports_coding {
+            execution.pinned_replication
+        } else {
+            Some(wulan_types::Replication::Full)
+        };
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
         state.history.raise_watermark();
@@ -278,6 +288,9 @@ impl TentativeBlock {
                 .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));
         }
         state.logged_request_count += block.entries.len() as u64;
+        if let Some(change) = block.decision.get_key_change() {
+            state.apply_change(change);
+        }
         if ends_epoch {
             state.update_common_rules_version();
         }

@@ -1,192 +1,116 @@
-//! Reaches a certified key change without a consensus quorum of the outgoing keys.
+//! Collects the acceptances that let every node leave a committee.
 //!
-//! The certificate retires those keys, possibly before most replicas have committed its block or
-//! that block's ancestors, and catch-up serves only certified blocks. One of its signers is correct:
-//!
-//! - If that member keeps its keys, it serves the cuts, and the [`HeaderChain`] proves them.
-//! - If the change replaces its keys, nobody can reach it, and its disk may be gone. But it has
-//!   signed only after a correct member that keeps its keys had certified the parent. The block's
-//!   own cut remains with those who voted for it, and the certified header has its digest.
-//!
-//! A replica that executes these cuts signs their headers, which yields the missing certificates.
-//! A member that has skipped them by a snapshot signs on request, since no new key can.
+//! The certificate of a change shows only that one correct member has its block. The old committee
+//! therefore runs on, with all its keys and links, until enough members of the new one have stored
+//! that block and its ancestors. From then on those serve whoever lags, and nothing needs the old
+//! committee again. `docs/membership.md` has the argument.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
-use wulan_storage::history::HistoryReader;
 use wulan_types::{
-    BlockHeader, Cut, Digest, Height, IntervalLimit, Keyring, Micros, Recipients, ReplicaId,
-    SECOND, Signable,
+    Acceptance, CertifiedChange, Committee, Digest, Height, IntervalLimit, Micros, NodeId,
+    Recipients, ReplicaId, SECOND, Signable, Signature,
 };
 
-use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
+use crate::PeerMessage;
 use crate::context::Context;
-use crate::epochs::Epochs;
-use crate::job::Task;
 use crate::replica::PEER_DEMAND_INTERVAL;
-use crate::transfer::HeaderChain;
-use crate::{HeightSignature, PeerMessage};
 
-/// The most blocks in one `HandoverBlocks` message.
-const PAGE_BLOCK_COUNT: usize = 16;
-/// How long certification stalls before an `UncertifiedHeaders` message, and between two of them.
-const SIGNATURE_REQUEST_INTERVAL: Micros = SECOND;
-/// The most signatures in answer to one such message.
-const MAX_SIGNATURE_COUNT: usize = 64;
+/// How long an acceptance waits for the own shares, which members that leave may have to supply.
+const SHARE_TIMEOUT: Micros = 3 * SECOND;
+
+/// A change whose block is certified here.
+struct PendingChange {
+    certified: CertifiedChange,
+    successor: Committee,
+    /// What the members of `successor` sign.
+    digest: Digest,
+    /// The record count at which the block's certificate is durable.
+    record_count: u64,
+    synced_at: Option<Micros>,
+    acceptances: BTreeMap<ReplicaId, Signature>,
+    send_limit: IntervalLimit,
+}
 
 #[derive(Default)]
-pub(crate) struct HandoverFetch {
-    /// The fetched cuts. The heights are consecutive up to the next change.
-    cuts: BTreeMap<Height, Arc<Cut>>,
-    request_limit: IntervalLimit,
-    signature_request_limit: IntervalLimit,
-    /// The height of the block that replaces this replica's keys.
-    pub retirement_height: Option<Height>,
+pub(crate) struct Handover {
+    pending: Option<PendingChange>,
+    /// Each node's latest acceptance, which may precede the own certificate.
+    unverified: BTreeMap<NodeId, Signature>,
 }
 
-impl HandoverFetch {
-    /// Returns the cut of block `height`, if a certified change proves it.
-    pub fn find_cut(&self, context: &Context, epochs: &Epochs, height: Height) -> Option<Arc<Cut>> {
-        self.cuts.get(&height).cloned().or_else(|| {
-            let header = context.key_history.find_change_header(height);
-            epochs.find_voted_cut(header.filter(|header| header.height == height)?)
-        })
-    }
-
-    /// Returns the highest block whose header this replica may sign.
-    pub fn get_signing_limit(&self, context: &Context) -> Height {
-        match self.retirement_height {
-            // Execution has voided the claims of the other outgoing members.
-            Some(height @ 2..) if !context.is_cluster_above(height - 2) => height - 1,
-            _ => Height::MAX,
-        }
-    }
-
-    /// Drops the executed cuts. Returns the highest block up to the next change that is neither
-    /// executed nor fetched, and that a signer may lack a certificate for.
-    fn find_missing_cut(&mut self, context: &Context, executed_height: Height) -> Option<Height> {
-        self.cuts.retain(|&height, _| height > executed_height);
-        let change_height = context.key_history.find_change_header(executed_height + 1)?.height;
-        let height = self.cuts.first_key_value().map_or(change_height, |(height, _)| height - 1);
-        (height > executed_height && change_height.saturating_sub(height) < MAX_UNCERTIFIED_BLOCKS)
-            .then_some(height)
-    }
-
-    pub fn send_request(&mut self, context: &mut Context, executed_height: Height) {
-        if let Some(height) = self.find_missing_cut(context, executed_height)
-            && self.request_limit.try_pass(context.now, PEER_DEMAND_INTERVAL)
-        {
-            context.send_message(Recipients::AllPeers, PeerMessage::HandoverRequest { height });
-        }
-    }
-
-    /// Asks for signatures on the executed blocks below a certified change, if they stay uncertified.
-    pub fn request_signatures(&mut self, context: &mut Context, certifier: &Certifier) {
-        let first_height = certifier.certified_height + 1;
-        if let Some(change_header) = context.key_history.find_change_header(first_height)
-            && certifier.get_uncertified_block(first_height).is_some()
-            && context.now >= certifier.certified_at + SIGNATURE_REQUEST_INTERVAL
-            && self.signature_request_limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL)
-        {
-            let heights = first_height..=change_header.height;
-            let blocks = heights.map_while(|height| certifier.get_uncertified_block(height));
-            let mut headers: Vec<_> = blocks.map(|block| block.header.clone()).collect();
-            headers.reverse();
-            context.send_message(Recipients::AllPeers, PeerMessage::UncertifiedHeaders(headers));
-        }
-    }
-
-    /// Keeps the prefix of `blocks` that continues `header_chain` downwards.
-    pub fn add_blocks(
+impl Handover {
+    /// Starts to collect for `certified`, which follows the committee of `context`.
+    pub fn start_handover(
         &mut self,
         context: &Context,
-        header_chain: &mut HeaderChain,
-        executed_height: Height,
-        blocks: Vec<(BlockHeader, Cut)>,
+        certified: CertifiedChange,
+        record_count: u64,
     ) {
-        for (header, cut) in blocks {
-            if self.find_missing_cut(context, executed_height) != Some(header.height)
-                || header.cut_digest != cut.compute_digest()
-                || !header_chain.verify_header(context, &header)
-            {
-                return;
-            }
-            self.cuts.insert(header.height, Arc::new(cut));
-        }
-    }
-}
-
-/// Sends `peer` the uncertified blocks from `height` downwards.
-pub(crate) fn serve_handover_blocks(
-    context: &mut Context,
-    certifier: &Certifier,
-    peer: ReplicaId,
-    height: Height,
-) {
-    let limit = &mut context.peers.get_peer_mut(peer).handover_limit;
-    if certifier.get_uncertified_block(height).is_some()
-        && limit.try_pass(context.now, PEER_DEMAND_INTERVAL / 2)
-    {
-        let blocks = (0..=height).rev().map_while(|height| certifier.get_uncertified_block(height));
-        let page =
-            blocks.take(PAGE_BLOCK_COUNT).map(|block| (block.header.clone(), block.cut.clone()));
-        context.send_to_peer(peer, PeerMessage::HandoverBlocks(page.collect()));
-    }
-}
-
-/// Starts a job that signs `headers`, if they precede a key change and the own snapshot covers some.
-pub(crate) fn handle_signature_request(
-    context: &mut Context,
-    peer: ReplicaId,
-    snapshot_height: Height,
-    mut headers: Vec<BlockHeader>,
-) {
-    headers.truncate(MAX_UNCERTIFIED_BLOCKS as usize);
-    let limit = &mut context.peers.get_peer_mut(peer).signature_request_limit;
-    if limit.try_pass(context.now, SIGNATURE_REQUEST_INTERVAL / 2)
-        && let Some(lowest) = headers.last().filter(|header| header.height <= snapshot_height)
-        && let Some(change_header) = context.key_history.find_change_header(lowest.height)
-        && headers[0].height <= change_header.height
-        && let keyring = context.create_epoch_keyring(change_header.epoch)
-        && keyring.has_current_key()
-    {
-        let change_digest = change_header.compute_digest(&keyring.committee.cluster_id);
-        let request = SignatureRequest { keyring, change_digest, snapshot_height, headers };
-        context.run_task(Task::SignHeaders(peer, request.into()));
-    }
-}
-
-/// A peer's unverified `headers`, in descending order, with the own keys of their committee.
-pub(crate) struct SignatureRequest {
-    keyring: Keyring,
-    change_digest: Digest,
-    snapshot_height: Height,
-    headers: Vec<BlockHeader>,
-}
-
-impl SignatureRequest {
-    /// Signs the lowest headers, if all descend from the key change or from a stored block. It signs
-    /// none if `store` has the lowest block, whose certificate the peer can download.
-    pub fn sign_headers(&self, store: &dyn HistoryReader) -> Option<Vec<HeightSignature>> {
-        let (highest, lowest) = (self.headers.first()?, self.headers.last()?);
-        let get_digest =
-            |header: &BlockHeader| header.compute_digest(&self.keyring.committee.cluster_id);
-        let has_stored_child = || {
-            let child = store.read_block(highest.height + 1);
-            child.is_ok_and(|(block, _)| block.header.parent == get_digest(highest))
-        };
-        let is_proven = self.headers.windows(2).all(|pair| pair[0].parent == get_digest(&pair[1]))
-            && (get_digest(highest) == self.change_digest || has_stored_child());
-        if !is_proven || store.read_block(lowest.height).is_ok() {
-            return None;
-        }
-        let skipped =
-            self.headers.iter().rev().filter(|header| header.height <= self.snapshot_height);
-        let signatures = skipped.take(MAX_SIGNATURE_COUNT).map(|header| {
-            let (height, digest) = (header.height, get_digest(header));
-            HeightSignature { height, digest, signature: self.keyring.signer.sign_digest(&digest) }
+        let (committee, header) = (&context.keyring.committee, &certified.certificate.header);
+        self.pending = Some(PendingChange {
+            successor: committee.create_successor(header, &certified.change),
+            digest: Acceptance(header).compute_digest(&committee.cluster_id),
+            certified,
+            record_count,
+            synced_at: None,
+            acceptances: BTreeMap::new(),
+            send_limit: IntervalLimit::default(),
         });
-        Some(signatures.collect())
+    }
+
+    pub fn add_acceptance(&mut self, node: NodeId, signature: Signature) {
+        self.unverified.insert(node, signature);
+    }
+
+    /// Returns the height of a change that removes a node, once when its block has become durable.
+    pub fn take_synced_removal(&mut self, context: &Context) -> Option<Height> {
+        let pending = self
+            .pending
+            .as_mut()
+            .filter(|own| own.synced_at.is_none() && context.is_synced(own.record_count))?;
+        pending.synced_at = Some(context.now);
+        pending
+            .certified
+            .change
+            .has_removal()
+            .then_some(pending.certified.certificate.header.height)
+    }
+
+    /// Signs and repeats the own acceptance. Returns the change once it has enough of them.
+    pub fn advance_handover(
+        &mut self,
+        context: &mut Context,
+        has_shares: bool,
+    ) -> Option<CertifiedChange> {
+        let PendingChange {
+            certified, successor, digest, synced_at, acceptances, send_limit, ..
+        } = self.pending.as_mut()?;
+        let own_key = context.keyring.signer.get_public_key();
+        let is_due = |time| {
+            has_shares || !certified.change.has_removal() || context.now >= time + SHARE_TIMEOUT
+        };
+        if synced_at.is_some_and(is_due)
+            && let Some(own_id) = successor.keys.iter().position(|key| *key == own_key)
+            && send_limit.try_pass(context.now, PEER_DEMAND_INTERVAL)
+        {
+            let signature = *acceptances
+                .entry(own_id as ReplicaId)
+                .or_insert_with(|| context.keyring.signer.sign_digest(digest));
+            let nodes = context.roster.entries.keys().copied().collect();
+            context.send_message(Recipients::Nodes(nodes), PeerMessage::Acceptance(signature));
+        }
+        for (node, signature) in std::mem::take(&mut self.unverified) {
+            if let Some(signer) =
+                successor.find_node(node).filter(|id| !acceptances.contains_key(id))
+                && successor.verify_set(*digest, &[(signer, signature)], 1)
+            {
+                acceptances.insert(signer, signature);
+            }
+        }
+        (acceptances.len() >= successor.get_acceptance_threshold()).then(|| CertifiedChange {
+            acceptances: acceptances.clone().into_iter().collect(),
+            ..certified.clone()
+        })
     }
 }

@@ -37,8 +37,7 @@ struct Claims {
 pub(crate) struct Handshake {
     nonce: Digest,
     answers: Tally<Claims>,
-    /// The keys that the links accept. A key whose replacement is executed but not certified must
-    /// still count, since the certificate may need this replica to start.
+    /// The keys that the links accept. An answer outlasts its sender's incarnation.
     link_generations: Generations,
     /// When a quorum had answered.
     answered_at: Option<Micros>,
@@ -117,12 +116,7 @@ impl Handshake {
         has_lost_batch: bool,
     ) -> bool {
         self.follow_link_keys(context);
-        wulan_types::mark_coverage(
-            "outgoing_key_answers_handshake",
-            !self.has_quorum()
-                && author.key_generation
-                    < context.generations.get_author(author.member).key_generation,
-        );
+
         let author = Author { incarnation: 0, ..author };
         let claims = Claims { has_lost_batch };
         if answer.nonce != self.nonce
@@ -189,6 +183,12 @@ impl Handshake {
     /// Ends the wait, because a rejoin has made the disk's past irrelevant.
     pub fn mark_complete(&mut self) {
         (self.is_complete, self.first_voting_epoch) = (true, 0);
+    }
+
+    /// Ends the handshake before it has begun, because the node cannot have signed anything.
+    pub fn skip_handshake(&mut self, now: Micros) {
+        self.answered_at = Some(now);
+        self.mark_complete();
     }
 
     /// Repeats the request. A peer that was down at the start is asked when it returns.

@@ -7,8 +7,8 @@
 use wulan_types::{Digest, Epoch, Height, Micros, ReplicaId, ReplicaSet, SECOND, Threshold, Tip};
 
 use crate::certifier::Certifier;
-use crate::chain::ChainState;
-use crate::context::Context;
+use crate::chain::{ChainState, MemberState};
+use crate::context::{CommitteePhase, Context};
 use crate::idle::IdleDetector;
 use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::path_probe::has_lost_probes;
@@ -42,6 +42,22 @@ impl HealthInputs<'_> {
     pub fn get_claim(&self, id: ReplicaId) -> Progress {
         let is_own = id == self.context.keyring.own_id;
         if is_own { self.own_claim } else { self.context.peers.get_peer(id).progress }
+    }
+
+    /// Returns the index of member `id` in the executed state, which may have another committee.
+    pub fn find_state_id(&self, id: ReplicaId) -> Option<ReplicaId> {
+        match self.context.phase {
+            CommitteePhase::Current => Some(id),
+            _ => self.state.find_bank(self.context.get_committee().get_bank(id)),
+        }
+    }
+
+    pub fn get_member(&self, id: ReplicaId) -> MemberState {
+        self.find_state_id(id).map(|id| self.state.get_member(id).clone()).unwrap_or_default()
+    }
+
+    fn find_reached_epoch(&self, id: ReplicaId) -> Epoch {
+        self.find_state_id(id).map_or(0, |id| self.state.learner.find_reached_epoch(id))
     }
 
     /// Returns the members that are heard, and claim to vote and to store batches.
@@ -82,21 +98,22 @@ impl MemberProgress {
             if is_own { Some(inputs.own_claim.repair_epoch) } else { peer.highest_epoch };
         match claimed_epoch {
             Some(epoch) => self.epoch = epoch,
-            None if !inputs.has_caught_up => {
-                self.epoch = inputs.state.learner.find_reached_epoch(id)
-            }
+            None if !inputs.has_caught_up => self.epoch = inputs.find_reached_epoch(id),
             None => {}
         }
         let committee = context.get_committee();
-        let rejoin_epoch = claimed_epoch.unwrap_or(inputs.state.learner.find_reached_epoch(id));
+        let rejoin_epoch = claimed_epoch.unwrap_or(inputs.find_reached_epoch(id));
         let known_committee = context.get_epoch_committee(self.epoch);
         self.pending_repairs = ReplicaSet::default();
-        for (repaired_id, member) in (0..).zip(&inputs.state.members) {
+        let members = inputs.state.seats.iter().zip(&inputs.state.members);
+        for (seat, member) in
+            members.filter(|(_, member)| member.first_voting_epoch > self.epoch.min(rejoin_epoch))
+        {
+            let Some(repaired_id) = committee.find_replica(seat.bank) else { continue };
             // A key change resets the nonce.
             let has_rejoined = member.rejoin_nonce != Digest::default();
             let has_new_keys = !has_rejoined
-                || known_committee.get_key_generation(repaired_id)
-                    != committee.get_key_generation(repaired_id);
+                || !known_committee.keys.contains(&committee.keys[usize::from(repaired_id)]);
             if (has_new_keys && member.first_voting_epoch > self.epoch)
                 || (has_rejoined && member.first_voting_epoch > rejoin_epoch)
             {
@@ -123,6 +140,17 @@ impl HealthMonitor {
         }
     }
 
+    /// Starts anew at `now`, with a committee of `replica_count`.
+    pub fn reset_members(&mut self, now: Micros, replica_count: usize) {
+        let member = MemberProgress {
+            lane_advanced_at: now,
+            acknowledged_at: now,
+            height_raised_at: now,
+            ..MemberProgress::default()
+        };
+        self.members = vec![member; replica_count];
+    }
+
     /// Samples the progress of every member.
     pub fn observe_members(&mut self, inputs: &HealthInputs, certified_tips: &[Tip]) {
         let now = inputs.context.now;
@@ -137,7 +165,7 @@ impl HealthMonitor {
         let has_quorum = active_members.contains(inputs.context.keyring.own_id)
             && active_members.get_count() >= committee.get_threshold(Threshold::Liveness);
         for (index, id) in committee.get_ids().enumerate() {
-            let position = inputs.state.get_member(id).executed.position;
+            let position = inputs.get_member(id).executed.position;
             let Progress { certified_height: height, is_idle, .. } = inputs.get_claim(id);
             let member = &mut self.members[index];
             member.observe_repairs(inputs, id);
@@ -211,7 +239,7 @@ impl HealthMonitor {
         let has_claim = id == inputs.context.keyring.own_id
             || inputs.context.peers.get_peer(id).is_progress_current;
         let conditions = [
-            (inputs.state.get_member(id).violation_count > 0, MemberHealth::Equivocated),
+            (inputs.get_member(id).violation_count > 0, MemberHealth::Equivocated),
             (is_unresponsive(inputs.context, now, id) || !has_claim, MemberHealth::Silent),
             (claim.state == ReplicaState::Starting, MemberHealth::Starting),
             (claim.state == ReplicaState::Rejoining, MemberHealth::Rejoining),
@@ -253,15 +281,13 @@ impl HealthMonitor {
         let has_quorum = inputs.get_active_members(now).get_count()
             >= inputs.context.get_committee().get_threshold(Threshold::Liveness);
         find_first_condition([
-            (inputs.context.keyring.has_retired_key(), Problem::RetiredKey),
-            (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
             (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),
             (own_state == ReplicaState::Starting, Problem::Starting),
             (own_state == ReplicaState::Rejoining, Problem::Rejoining),
             (own_state == ReplicaState::CatchingUp, Problem::CatchingUp),
             (inputs.context.environment.is_disk_full, Problem::DiskFull),
-            (state.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
+            (inputs.get_member(own_id).closed_until > state.ledger_time, Problem::LaneClosed),
             (
                 now > lane.acknowledged_at + STALL_TIMEOUT
                     || has_lost_probes(inputs.context, own_id),

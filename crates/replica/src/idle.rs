@@ -167,8 +167,8 @@ impl IdleDetector {
         }
     }
 
-    pub fn drop_readings(&mut self) {
-        self.readings.iter_mut().for_each(|(latest, _)| *latest = None);
+    pub fn reset_readings(&mut self, replica_count: usize) {
+        self.readings = vec![Default::default(); replica_count];
     }
 
     /// Puts the peers' readings in the next own batch, if requests or lookups need a newer time.

@@ -35,6 +35,8 @@ pub enum Event {
         from: NodeId,
         /// Of the key that authenticated `message`, which may have been retired since.
         key_generation: KeyGeneration,
+        /// That of the sender's roster. It tells the committee whose indexes `message` has.
+        committee_tag: crate::CommitteeTag,
         message: PeerMessage,
     },
     /// The link to this peer is new, or has dropped messages.

@@ -11,20 +11,20 @@ use wulan_ledger::{
 use wulan_mempool::{CodingResult, CodingTask};
 use wulan_storage::Store;
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, Keyring, NO_REPLICA, NodeId, ReplicaId, RulesVersion,
-    ServerMessage, SnapshotCertificate, SnapshotManifest,
+    Chunk, Digest, Genesis, Height, Keyring, NodeId, ReplicaId, RulesVersion, ServerMessage,
+    SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::executor::Executor;
-use crate::handover::SignatureRequest;
+
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
 use crate::queries::{IncompleteAnswer, Read};
 use crate::snapshot_chunks::{
     LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
 };
-use crate::transfer::{DownloadedBlock, FillResult, read_response, store_blocks};
-use crate::{ConnectionId, HeightSignature, TransferRequest, TransferResponse};
+use crate::transfer::{DownloadedBlock, FillResult, Requester, read_response, store_blocks};
+use crate::{ConnectionId, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
 pub struct Job(pub(crate) Task);
@@ -36,8 +36,9 @@ pub(crate) enum Task {
     Read(Box<Read>, Keyring),
     Serve {
         peer: NodeId,
-        /// The index of `peer`, or [`NO_REPLICA`].
-        member: ReplicaId,
+        is_observer: bool,
+        /// Selects the shards of `peer`.
+        holder: u16,
         id: u64,
         request: TransferRequest,
         recent_blocks: RecentBlocks,
@@ -61,9 +62,9 @@ pub(crate) enum Task {
     /// With the indexes of the missing chunks.
     StorePages(Arc<SnapshotCertificate>, BTreeSet<u32>, Box<LedgerPages>),
     FillHistory(Vec<DownloadedBlock>, Arc<wulan_types::Committee>),
-    History(Box<HistoryTask>, Keyring),
+    /// With the number of the own bank.
+    History(Box<HistoryTask>, Arc<wulan_types::Committee>, u16),
     Code(CodingTask),
-    SignHeaders(ReplicaId, Box<SignatureRequest>),
 }
 
 pub(crate) enum TaskResult {
@@ -82,7 +83,6 @@ pub(crate) enum TaskResult {
     IncompleteRead(Box<IncompleteAnswer>),
     History(Box<HistoryResult>),
     Coded(CodingResult),
-    HeadersSigned(ReplicaId, Vec<HeightSignature>),
 }
 
 impl Job {
@@ -102,7 +102,7 @@ impl Job {
     /// Returns whether a terminal or an observer caused the job, so that many must not delay a
     /// member's catch-up.
     pub fn is_for_terminal(&self) -> bool {
-        matches!(self.0, Task::Read(..) | Task::Serve { member: NO_REPLICA, .. })
+        matches!(self.0, Task::Read(..) | Task::Serve { is_observer: true, .. })
     }
 
     /// Returns how many requests the job encodes or decodes, if it is such a job. A vote waits for
@@ -120,16 +120,18 @@ impl Job {
                     TaskResult::Read { connection, message }
                 })
             }
-            Task::History(task, keyring) => {
-                TaskResult::History(task.run_task(store, &keyring)?.into())
+            Task::History(task, committee, holder) => {
+                TaskResult::History(task.run_task(store, &committee, holder)?.into())
             }
             Task::Code(task) => TaskResult::Coded(task.run_task()),
-            Task::SignHeaders(peer, request) => {
-                TaskResult::HeadersSigned(peer, request.sign_headers(store).unwrap_or_default())
-            }
-            Task::Serve { peer, member, id, request, recent_blocks } => {
-                let (response, byte_count) =
-                    read_response(store, &recent_blocks, (peer, member), request);
+
+            Task::Serve { peer, is_observer, holder, id, request, recent_blocks } => {
+                let (response, byte_count) = read_response(
+                    store,
+                    &recent_blocks,
+                    Requester { node: peer, is_observer, holder },
+                    request,
+                );
                 TaskResult::Served { peer, id, response, byte_count }
             }
             Task::WriteCheckpoint(checkpoint) => {

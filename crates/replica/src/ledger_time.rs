@@ -123,6 +123,14 @@ impl LaneClocks {
         self.0[usize::from(lane)] = LaneClock::new(self.get_timestamp(lane).min(ledger_time));
     }
 
+    /// Gives each lane the clock of its previous index in `ids`. A new one starts at `ledger_time`.
+    pub fn reorder_lanes(&mut self, ids: &[Option<ReplicaId>], ledger_time: Micros) {
+        let get_clock = |id: &Option<ReplicaId>| {
+            id.map_or(LaneClock::new(ledger_time), |id| self.0[usize::from(id)].clone())
+        };
+        self.0 = ids.iter().map(get_clock).collect();
+    }
+
     /// Returns what the owner of `lane` signs when its clock shows `timestamp`.
     pub fn create_reading(&self, lane: ReplicaId, timestamp: Micros) -> ClockReading {
         ClockReading { batch_timestamp: self.0[usize::from(lane)].batch_timestamp, timestamp }

@@ -28,10 +28,11 @@ pub(crate) struct Membership {
     is_rejoining: bool,
     /// Whether this process has completed a rejoin, which voids all earlier statements.
     has_rejoined: bool,
-    /// Whether the executed state has this replica's signing key.
-    pub has_current_key: bool,
-    /// The epochs of a key that execution has retired. Peers may still need its votes in them.
-    pub retired_voting_epochs: Option<Range<Epoch>>,
+    /// Once the committee's last block has executed, the epochs in which peers may still need votes.
+    pub last_voting_epochs: Option<Range<Epoch>>,
+    /// Whether a block has a batch or a record of this process. No earlier process of this node has
+    /// then signed anything in a later committee.
+    pub has_own_block: bool,
     /// The record count that makes the end of a rejoin durable.
     rejoin_record_count: u64,
     /// The highest block that was fetched into the history. Above the snapshot, it replaces damaged
@@ -56,8 +57,8 @@ impl Membership {
             nonce,
             is_rejoining: false,
             has_rejoined: false,
-            has_current_key: true,
-            retired_voting_epochs: None,
+            last_voting_epochs: None,
+            has_own_block: false,
             rejoin_record_count: 0,
             filled_height: 0,
             signed_position: 0,
@@ -67,6 +68,32 @@ impl Membership {
             marker_due_at: None,
             attempt_count: 0,
         }
+    }
+
+    /// Starts anew in the committee of `context`. Only a process that is older than that committee
+    /// skips the handshake: a wiped node could reach the change again, and vote twice.
+    pub fn enter_committee(&mut self, context: &mut Context) {
+        let Self { nonce, is_rejoining, has_own_block, rejoin_record_count, filled_height, .. } =
+            *self;
+        *self = Self {
+            is_rejoining,
+            has_own_block,
+            rejoin_record_count,
+            filled_height,
+            ..Self::new(nonce, context.get_committee().get_size())
+        };
+        if has_own_block {
+            self.handshake.skip_handshake(context.now);
+            self.has_rejoined = true;
+            if std::mem::take(&mut self.is_rejoining) {
+                self.rejoin_record_count =
+                    context.append_record(Record::RejoinState { is_rejoining: false });
+            }
+        }
+    }
+
+    pub fn get_nonce(&self) -> Digest {
+        self.nonce
     }
 
     /// Returns whether the replica does not even follow the cluster yet.
@@ -79,14 +106,13 @@ impl Membership {
     }
 
     /// Returns whether the replica may sign batches.
-    pub fn is_admitted(&self) -> bool {
-        self.handshake.is_complete() && !self.is_rejoining && self.has_current_key
+    pub fn is_admitted(&self, context: &Context) -> bool {
+        self.handshake.is_complete() && !self.is_rejoining && context.is_current_member()
     }
 
     /// Returns the epochs in which the replica may vote now.
     pub fn get_voting_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
-        let has_known_key = self.has_current_key || self.retired_voting_epochs.is_some();
-        if has_known_key && self.handshake.is_complete() && !self.is_rejoining {
+        if context.has_lanes() && self.handshake.is_complete() && !self.is_rejoining {
             let epochs = self.get_key_epochs(context, state);
             epochs.start.max(self.handshake.get_first_voting_epoch())..epochs.end
         } else {
@@ -100,10 +126,13 @@ impl Membership {
             && (!self.handshake.is_complete() || epoch < self.handshake.get_first_voting_epoch())
     }
 
-    /// Returns the epochs from the latest rejoin to the key's retirement.
-    fn get_key_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
-        let first_epoch = state.get_member(context.keyring.own_id).first_voting_epoch;
-        self.retired_voting_epochs.clone().unwrap_or(first_epoch..Epoch::MAX)
+    /// Returns the committee's epochs from the latest rejoin on.
+    pub fn get_key_epochs(&self, context: &Context, state: &ChainState) -> Range<Epoch> {
+        let member = context.is_current_member().then(|| state.get_member(context.keyring.own_id));
+        let first_epoch = member
+            .map_or(0, |own| own.first_voting_epoch)
+            .max(context.get_committee().get_first_epoch());
+        self.last_voting_epochs.clone().unwrap_or(first_epoch..Epoch::MAX)
     }
 
     /// Returns whether a power loss now would make the replica rejoin again.
@@ -137,6 +166,7 @@ impl Membership {
     /// Begins a rejoin if this replica has signed `header` and does not know it.
     pub fn check_batch(&mut self, context: &mut Context, header: &Signed<BatchHeader>) {
         if header.signer == context.keyring.own_id
+            && header.value.position > context.get_committee().get_first_lane_position()
             && !self.is_rejoining
             && self.is_unknown_batch(&header.value)
             && context.keyring.verify_own(header)
@@ -230,18 +260,25 @@ impl Membership {
             self.signed_position = position;
             self.first_headers.clear();
             self.nonce = hash_value("nonce", &self.nonce);
-        } else if self.has_current_key && self.is_lost_position(position) {
+        } else if self.is_lost_position(position) {
             self.begin_rejoin(context, "the cluster executed a newer batch");
         }
     }
 
-    /// Looks for the start marker of this process in `batches`, whose execution led to `state`.
+    /// Looks for the records of this process in `batches`, whose execution led to `state`.
     pub fn observe_batches(&mut self, state: &ChainState, batches: &[Arc<Batch>]) {
-        let mut controls = batches.iter().flat_map(|batch| &batch.controls);
-        if self.handshake.needs_own_block()
-            && controls.any(|control| matches!(control, Control::Rejoin(marker) if marker.value.nonce == self.nonce))
-        {
-            self.handshake.record_own_block(state.get_latest_epoch());
+        for control in batches.iter().flat_map(|batch| &batch.controls) {
+            match control {
+                Control::Rejoin(marker)
+                    if marker.value.nonce == self.nonce && self.handshake.needs_own_block() =>
+                {
+                    self.handshake.record_own_block(state.get_latest_epoch())
+                }
+                Control::Readiness(readiness) => {
+                    self.has_own_block |= readiness.value.nonce == self.nonce
+                }
+                _ => {}
+            }
         }
     }
 
@@ -262,7 +299,7 @@ impl Membership {
             }
             return self.handshake.send_requests(context);
         }
-        if context.now < self.send_at {
+        if context.now < self.send_at || !context.is_current_member() {
             return;
         }
         self.send_at = retry_at;
@@ -273,7 +310,7 @@ impl Membership {
     }
 
     /// Sends `message` to the next f + 1 peers, which include a correct one.
-    fn send_to_carriers(&mut self, context: &mut Context, message: PeerMessage) {
+    pub fn send_to_carriers(&mut self, context: &mut Context, message: PeerMessage) {
         let peers: Vec<_> = context.keyring.get_peers().collect();
         let carrier_count = context.get_committee().get_threshold(Threshold::CorrectRecipient);
         let carriers = peers

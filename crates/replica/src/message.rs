@@ -48,15 +48,11 @@ pub enum PeerMessage {
     },
     ClockReading(Signed<wulan_types::ClockReading>),
     /// Answers a `Progress` message with a lower `key_change_count`.
-    KeyChanges(Vec<wulan_types::CertifiedChange>),
-    /// The sender knows a certified key change at or above `height`, and lacks that block's cut.
-    HandoverRequest {
-        height: Height,
-    },
-    /// Executed blocks without a certificate, from the requested height downwards.
-    HandoverBlocks(Vec<(BlockHeader, Cut)>),
-    /// The receiver is asked to sign these headers, which precede a key change, highest first.
-    UncertifiedHeaders(Vec<BlockHeader>),
+    KeyChanges(Box<ChangeOffer>),
+    /// The sender's signature of the [`wulan_types::Acceptance`] of the next change.
+    Acceptance(Signature),
+    /// The receiver is asked to order this record of the sender, an observer, in its own lane.
+    Readiness(Box<wulan_types::SignedReadiness>),
     /// Padding that an idle replica sends to test the path.
     Probe(Vec<u8>),
     /// Asks the receiver to order a [start marker](Rejoin::create_start_marker) in its lane.
@@ -75,7 +71,7 @@ impl PeerMessage {
         }
     }
 
-    /// Returns the label under which metrics count this message of `sender` to `recipient`.
+    /// Returns the label under which metrics count this message of `sender` to the bank `recipient`.
     pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
         use wulan_mempool::Message::{Acks, Forward, PartyCopies, Signatures};
         match self {
@@ -113,6 +109,15 @@ impl PeerMessage {
             _ => Priority::Control,
         }
     }
+}
+
+/// Consecutive changes, with what shows that the committee of the last one has taken over.
+#[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
+pub struct ChangeOffer {
+    pub changes: Vec<wulan_types::CertifiedChange>,
+    pub acceptances: wulan_types::SignatureSet,
+    /// The sender's latest one. Changes of earlier releases and from terminals' files have no acceptances.
+    pub certificate: Option<BlockCertificate>,
 }
 
 /// The sender's signature on the header, or on the snapshot manifest, at `height`.
@@ -169,12 +174,11 @@ pub struct HandshakeAnswer {
     /// What `batch` and `vote` were whenever the asker may have restarted. Its new process may have
     /// replaced those since.
     pub retained_statements: Vec<LatestStatements>,
-    /// The asker's lane in the sender's executed state, or 0 if that has another key of the asker.
+    /// The asker's lane in the sender's executed state, or 0 if that has another committee.
     /// Unlike `batch`, it survives the sender's restart.
     pub executed_position: u64,
     /// The sender's latest certified block, which the asker executes before it signs.
     pub certificate: Option<BlockCertificate>,
-    pub key_change_count: u32,
 }
 
 /// A request for stored data. It gets exactly one response.

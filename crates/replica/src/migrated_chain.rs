@@ -57,6 +57,11 @@ impl MigratedChain {
             member.barred_until = penalties.barred_until;
             member.violation_count = penalties.violation_count;
         }
+        for ((member, identity), first) in
+            state.members.iter_mut().zip(&state.identities).zip(&genesis.members)
+        {
+            member.has_unused_key = identity.signing_key != first.signing_key;
+        }
         (state.create_manifest(Vec::new()), state.encode_chunks().collect())
     }
 }

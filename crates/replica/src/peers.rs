@@ -1,10 +1,7 @@
 //! When each peer was last heard, and what it claims to hold.
 
-use std::collections::BTreeMap;
-
 use wulan_types::{
-    Epoch, Height, IntervalLimit, MILLISECOND, Micros, NodeId, ReplicaId, ReplicaSet, Tally,
-    Threshold,
+    Epoch, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet, Tally, Threshold,
 };
 
 use crate::Progress;
@@ -37,10 +34,7 @@ pub(crate) struct Peer {
     pub resume_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,
-    pub handover_limit: IntervalLimit,
-    pub signature_request_limit: IntervalLimit,
 
-    pub received_changes_limit: IntervalLimit,
     /// The claim that becomes overdue next, with its arrival time.
     aging_claim: (Height, Micros),
 }
@@ -49,7 +43,7 @@ pub(crate) struct Peers {
     peers: Vec<Peer>,
     /// The `certified_height` of each latest claim.
     pub claimed_heights: Tally<Height>,
-    pub sent_changes_limits: BTreeMap<NodeId, IntervalLimit>,
+
     /// The lowest height that is not certified here, and since when a peer has claimed it.
     first_missing: Option<(Height, Micros)>,
 }
@@ -59,9 +53,20 @@ impl Peers {
         Self {
             peers: vec![Peer::default(); replica_count],
             claimed_heights: Tally::default(),
-            sent_changes_limits: BTreeMap::new(),
+
             first_missing: None,
         }
+    }
+
+    /// Gives each peer what is known of its previous index in `ids`, except what names members.
+    pub fn reorder_peers(&mut self, ids: &[Option<usize>]) {
+        let copy_peer = |id: usize| {
+            let mut peer = Peer { retained_statements: Vec::new(), ..self.peers[id].clone() };
+            (peer.progress.answered_peers, peer.progress.unprobed_peers) = Default::default();
+            peer
+        };
+        let peers = ids.iter().map(|id| id.map(copy_peer).unwrap_or_default()).collect();
+        *self = Self { peers, ..Self::new(0) };
     }
 
     pub fn get_peer(&self, id: ReplicaId) -> &Peer {

@@ -30,7 +30,9 @@ impl Prefetcher {
             }
         }
         self.batches.retain(|batch| {
-            batch.id.position > executor.state.get_member(batch.id.lane).executed.position
+            // The lane may be one of a larger committee.
+            let member = executor.state.members.get(usize::from(batch.id.lane));
+            member.is_some_and(|member| batch.id.position > member.executed.position)
         });
         if !self.batches.is_empty() && self.job_count < MAX_JOB_COUNT {
             let batches = std::mem::take(&mut self.batches);

@@ -6,9 +6,13 @@ use wulan_types::{
     KeyGeneration, KeyHistory, NodeId, Participants, PublicKey, Recipients, ReplicaId,
 };
 
+/// The number of changes before a committee, truncated. The driver sends it with every message.
+pub type CommitteeTag = u16;
+
 /// How to reach and to authenticate one node.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RosterEntry {
+    pub bank: Option<wulan_types::BankId>,
     pub transport_key: PublicKey,
     pub key_generation: KeyGeneration,
     pub peer_address: String,
@@ -18,6 +22,7 @@ pub struct RosterEntry {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Roster {
     pub own_node: NodeId,
+    pub committee_tag: CommitteeTag,
     /// By [`ReplicaId`].
     pub member_nodes: Vec<NodeId>,
     pub entries: BTreeMap<NodeId, RosterEntry>,
@@ -37,14 +42,16 @@ impl Roster {
             (
                 node,
                 RosterEntry {
+                    bank: record.bank,
                     transport_key: record.transport_key,
-                    key_generation: 0,
+                    key_generation: committee.get_node_generation(node),
                     peer_address,
                 },
             )
         });
-        let members = committee.get_ids().zip(history.get_identities()).map(|(id, identity)| {
+        let members = committee.get_ids().zip(history.list_identities()).map(|(id, identity)| {
             let entry = RosterEntry {
+                bank: Some(committee.get_bank(id)),
                 transport_key: identity.transport_key,
                 key_generation: committee.get_key_generation(id),
                 peer_address: identity.addresses.peer_address.clone(),
@@ -53,6 +60,7 @@ impl Roster {
         });
         Self {
             own_node,
+            committee_tag: history.get_change_count() as CommitteeTag,
             member_nodes: committee.get_ids().map(|id| committee.get_node(id)).collect(),
             entries: observers.chain(members).collect(),
         }
@@ -60,6 +68,14 @@ impl Roster {
 
     pub fn find_member(&self, node: NodeId) -> Option<ReplicaId> {
         self.member_nodes.iter().position(|&member| member == node).map(|index| index as ReplicaId)
+    }
+
+    /// Returns the number of the bank of `node`, which selects its shards.
+    pub fn get_shard_holder(&self, node: NodeId) -> u16 {
+        self.entries
+            .get(&node)
+            .and_then(|entry| entry.bank)
+            .map_or(wulan_types::NO_REPLICA, |bank| bank.0)
     }
 
     /// Lists the other nodes outside the committee.

@@ -21,6 +21,8 @@ const SIGNATURE_TIMEOUT: Micros = SECOND;
 /// An own snapshot that is not certified yet.
 struct PendingSnapshot {
     height: Height,
+    /// Names the committee that signs it.
+    change_count: u32,
     /// The ledger time before which only a key change replaces this snapshot.
     kept_until: Micros,
     /// The state, until a job writes it.
@@ -67,8 +69,8 @@ impl Snapshots {
         is_free
     }
 
-    /// Captures the state after a key change, which no replica skips. The change retires the
-    /// signers of all snapshots, so an empty disk needs f + 1 peers that have the same one.
+    /// Captures the state after a change, which no replica skips. The change retires the signers
+    /// of all earlier snapshots.
     pub fn capture_key_change(&mut self, context: &Context, executor: &Executor) {
         let interval = context.genesis.parameters.snapshot_interval_us;
         self.capture_state(executor, executor.state.ledger_time.saturating_add(interval));
@@ -88,6 +90,7 @@ impl Snapshots {
         };
         self.pending = Some(PendingSnapshot {
             height,
+            change_count: executor.state.key_change_count,
             kept_until,
             draft: Some(Box::new(draft)),
             signed_at: None,
@@ -131,6 +134,14 @@ impl Snapshots {
         }
     }
 
+    /// Drops the signatures of a committee that has ended.
+    pub fn drop_signatures(&mut self) {
+        self.latest_signatures.clear();
+        self.pending
+            .iter_mut()
+            .for_each(|pending| pending.collector = SignatureCollector::default());
+    }
+
     pub fn is_job_running(&self) -> bool {
         self.is_job_running
     }
@@ -148,6 +159,10 @@ impl Snapshots {
     pub fn sign_snapshot(&mut self, context: &mut Context) {
         let Some(pending) = &mut self.pending else { return };
         let Some((_, digest)) = pending.manifest else { return };
+        let change_count = context.key_history.get_change_count();
+        if pending.change_count > change_count {
+            return;
+        }
         if pending.record_count.take_if(|count| context.is_synced(*count)).is_none() {
             wulan_types::mark_coverage(
                 "snapshot_waits_for_certificates",
@@ -157,7 +172,7 @@ impl Snapshots {
         }
         pending.signed_at = Some(context.now);
         // An observer takes the certificate from a member, once that is overdue.
-        if context.is_observer() {
+        if context.is_observer() || pending.change_count < change_count {
             return;
         }
         let signature = context.keyring.signer.sign_digest(&digest);
@@ -208,7 +223,7 @@ impl Snapshots {
         else {
             return;
         };
-        let committee = context.get_epoch_committee(block.header.epoch);
+        let committee = context.get_epoch_committee(manifest.next_epoch);
         let Some(signatures) = collector.create_set(committee, *digest) else {
             return;
         };

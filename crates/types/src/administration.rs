@@ -220,6 +220,17 @@ pub enum ConsortiumAction {
     SetSettlementAgent(Option<crate::SettlementAgent>),
     /// `None` returns the closes to `CloseDay`.
     SetCalendar(Option<crate::BusinessCalendar>),
+    /// Makes `node`, an observer of `bank`, that bank's member once it is ready. Its previous member
+    /// becomes an observer.
+    SetMember {
+        bank: BankId,
+        node: crate::NodeId,
+    },
+    /// Makes the member of `bank` an observer, once the committee has `min_member_count` others.
+    RemoveMember {
+        bank: BankId,
+        min_member_count: u16,
+    },
 }
 
 /// The consortium's limits on the learner's choice.

@@ -361,14 +361,11 @@ impl Batch {
         self.header.value.partial.map(|partial| partial.holders).unwrap_or_default()
     }
 
-    /// Returns the form that the header assigns to `member`.
+    /// Returns the form that the header assigns to `member`, which is a shard index or a bank's number.
     pub fn get_assigned_form(&self, member: ReplicaId) -> BatchForm {
         match self.header.value.partial {
             Some(PartialReplication { code: Some(code), .. }) => {
-                match usize::from(member) < code.get_shard_count() {
-                    true => BatchForm::Shard(member as u8),
-                    false => BatchForm::Full,
-                }
+                BatchForm::Shard(code.select_shard(member))
             }
             Some(partial) if !partial.holders.contains(member) => BatchForm::Compact,
             _ => BatchForm::Full,
@@ -420,9 +417,10 @@ impl Batch {
     }
 
     fn has_valid_assignment(&self, committee: &Committee) -> bool {
+        let committee = committee.get_at_lane_position(self.id.lane, self.id.position);
         self.header.value.partial.is_none_or(|PartialReplication { holders, code, .. }| {
             if let Some(code) = code {
-                return code == committee.get_shard_code();
+                return code == committee.get_shard_code() && committee.supports_coding();
             }
             holders.contains(self.id.lane)
                 && holders.get_count() == committee.get_holder_count()

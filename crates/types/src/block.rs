@@ -69,12 +69,11 @@ impl BlockCertificate {
         indexes.map(|index| index as ReplicaId).collect()
     }
 
-    /// Returns whether f + 1 signers still have the keys that signed. It verifies no signature.
+    /// Returns whether f + 1 members of `committee` still have the keys that signed. The f of a
+    /// smaller, earlier committee would not do. It verifies no signature.
     pub fn has_current_signers(&self, committee: &Committee) -> bool {
-        committee.find_signers(&self.header).is_some_and(|signers| {
-            self.list_current_signers(committee).get_count()
-                >= signers.get_threshold(Threshold::ExecutionResult)
-        })
+        self.list_current_signers(committee).get_count()
+            >= committee.get_threshold(Threshold::ExecutionResult)
     }
 
     /// Returns whether a holder of retired keys cannot have made up the header, if the signatures

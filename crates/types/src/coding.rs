@@ -42,7 +42,7 @@ pub fn get_data_shard_count(replica_count: usize) -> usize {
     weak_quorum - weak_quorum / 5
 }
 
-/// The Reed-Solomon code with one shard for each member.
+/// The Reed-Solomon code with one shard for each member of the genesis.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, serde::Serialize, serde::Deserialize,
 )]
@@ -71,7 +71,42 @@ impl BorshDeserialize for ShardCode {
 
 impl crate::Committee {
     pub fn get_shard_code(&self) -> ShardCode {
-        ShardCode::try_from(self.get_ids().len()).expect("a committee has 1 to 128 members")
+        self.shard_code
+    }
+
+    /// Returns the index of the shard that `member` stores.
+    pub fn get_shard_index(&self, member: crate::ReplicaId) -> crate::ReplicaId {
+        self.shard_code.select_shard(self.get_bank(member).0).into()
+    }
+
+    /// See [`ShardCode::supports_coding`].
+    pub fn supports_coding(&self) -> bool {
+        self.shard_code.supports_coding(&self.seats)
+    }
+}
+
+impl ShardCode {
+    /// Returns the shard of `holder`, which is a bank's number. Banks that joined later share shards.
+    pub fn select_shard(self, holder: u16) -> u8 {
+        (holder % u16::from(self.0)) as u8
+    }
+
+    /// Returns whether the shards of any `holder_count` of `seats` decode a remittance.
+    fn is_decodable(self, seats: &[crate::Seat], holder_count: usize) -> bool {
+        let mut counts = [0; MAX_SHARD_COUNT];
+        seats.iter().for_each(|seat| counts[usize::from(self.select_shard(seat.bank.0))] += 1);
+        counts.sort_unstable();
+        counts.iter().rev().take(self.get_data_shard_count() - 1).sum::<usize>() < holder_count
+    }
+
+    /// Returns whether any f + 1 of `seats` decode a remittance, as a vote for a coded batch requires.
+    pub fn supports_coding(self, seats: &[crate::Seat]) -> bool {
+        self.is_decodable(seats, crate::get_fault_bound(seats.len()) + 1)
+    }
+
+    /// Returns whether the stored remittances outlast the loss of any f of `seats`.
+    pub fn retains_history(self, seats: &[crate::Seat]) -> bool {
+        self.is_decodable(seats, seats.len() - crate::get_fault_bound(seats.len()))
     }
 }
 

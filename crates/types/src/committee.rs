@@ -37,14 +37,32 @@ pub struct Signed<T> {
 /// Signatures on one digest, in strictly increasing order of signer.
 pub type SignatureSet = Vec<(ReplicaId, Signature)>;
 
+/// The bank and the node behind one index of a committee.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Seat {
+    pub bank: BankId,
+    pub node: NodeId,
+}
+
+impl Seat {
+    /// Lists the seats of a genesis with `member_count` members.
+    pub fn list_first(member_count: usize) -> Vec<Self> {
+        BankId::list_first(member_count).map(|bank| Self { bank, node: bank.0 }).collect()
+    }
+}
+
 /// What is needed to verify members' signatures: the current signing keys, and the retired ones
 /// with the limits of their validity. [`crate::KeyHistory`] derives it from certified changes.
 #[derive(Clone)]
 pub struct Committee {
     pub cluster_id: Digest,
+    /// In ascending order of bank. The next two fields have the same indexes.
+    pub seats: Vec<Seat>,
     pub keys: Vec<PublicKey>,
     pub transport_keys: Vec<(PublicKey, KeyGeneration)>,
     pub scheme: Arc<dyn SignatureScheme>,
+    /// That of the genesis. Requests and stored shards depend on it, so it never changes.
+    pub shard_code: crate::ShardCode,
     /// See [`crate::Parameters::validity_before_us`].
     pub validity_before_us: Micros,
     /// See [`crate::Parameters::currency`].
@@ -69,14 +87,28 @@ impl Committee {
         change: &KeyChange,
     ) -> Self {
         let mut successor = Self::clone(self);
-        for MemberChange::Update { bank, identity, .. } in &change.members {
-            if let Some(key) = successor.keys.get_mut(usize::from(*bank)) {
-                *key = identity.signing_key;
-            }
-            if let Some((key, generation)) = successor.transport_keys.get_mut(usize::from(*bank))
-                && std::mem::replace(key, identity.transport_key) != identity.transport_key
-            {
-                *generation += 1;
+        let Self { seats, keys, transport_keys, .. } = &mut successor;
+        for member in &change.members {
+            match (member, seats.binary_search_by_key(&member.get_bank(), |seat| seat.bank)) {
+                (MemberChange::Update { identity, .. }, Ok(index)) => {
+                    let (key, generation) = transport_keys[index];
+                    keys[index] = identity.signing_key;
+                    transport_keys[index] = (
+                        identity.transport_key,
+                        generation + KeyGeneration::from(key != identity.transport_key),
+                    );
+                }
+                (&MemberChange::Admit { bank, node, ref identity, .. }, Err(index)) => {
+                    seats.insert(index, Seat { bank, node });
+                    keys.insert(index, identity.signing_key);
+                    transport_keys
+                        .insert(index, (identity.transport_key, self.get_node_generation(node)));
+                }
+                (MemberChange::Remove { .. }, Ok(index)) => {
+                    _ = (seats.remove(index), keys.remove(index), transport_keys.remove(index))
+                }
+                // Only forged certificates cover such a change.
+                _ => {}
             }
         }
         let (last_header, change) = (last_header.clone(), change.clone());
@@ -87,12 +119,12 @@ impl Committee {
 
     /// Returns the bank that runs replica `member`.
     pub fn get_bank(&self, member: ReplicaId) -> BankId {
-        BankId(member)
+        self.seats[usize::from(member)].bank
     }
 
     /// Returns the node that is replica `member`.
     pub fn get_node(&self, member: ReplicaId) -> NodeId {
-        member
+        self.seats[usize::from(member)].node
     }
 
     /// Returns the index of `node`, if it is a member.
@@ -100,14 +132,18 @@ impl Committee {
         self.get_ids().find(|&member| self.get_node(member) == node)
     }
 
-    /// Returns the home replica of a terminal `key` whose bank has none. Such keys spread evenly.
-    pub fn select_replica(&self, key: &PublicKey) -> ReplicaId {
-        u16::from_le_bytes([key.0[0], key.0[1]]) % self.get_size() as ReplicaId
+    /// Returns `bank` if it is a member, and otherwise one that `key` selects. Such keys spread evenly.
+    pub fn select_home_bank(&self, bank: Option<BankId>, key: &PublicKey) -> BankId {
+        let index = u16::from_le_bytes([key.0[0], key.0[1]]) % self.get_size() as ReplicaId;
+        bank.filter(|&bank| self.find_replica(bank).is_some()).unwrap_or(self.get_bank(index))
     }
 
     /// Returns the replica that `bank` runs, if it has one.
     pub fn find_replica(&self, bank: BankId) -> Option<ReplicaId> {
-        (usize::from(bank) < self.keys.len()).then_some(bank.0)
+        self.seats
+            .binary_search_by_key(&bank, |seat| seat.bank)
+            .ok()
+            .map(|index| index as ReplicaId)
     }
 
     /// Lists the handovers, latest first.
@@ -127,6 +163,35 @@ impl Committee {
         self.transport_keys.get(usize::from(member)).map_or(0, |&(_, generation)| generation)
     }
 
+    /// The same for any `node`. One that has left keeps its generation.
+    pub fn get_node_generation(&self, node: NodeId) -> KeyGeneration {
+        let mut committees =
+            std::iter::once(self).chain(self.list_handovers().map(|own| &*own.predecessor));
+        committees.find_map(|own| Some(own.get_key_generation(own.find_node(node)?))).unwrap_or(0)
+    }
+
+    /// Returns how many members must accept the change that began this committee: a quorum, less
+    /// those that cannot run until their operators have installed new keys, and at least f + 1.
+    pub fn get_acceptance_threshold(&self) -> usize {
+        let is_replaced = |(seat, key): &(&Seat, &PublicKey)| {
+            self.handover.as_deref().is_some_and(|Handover { predecessor, .. }| {
+                predecessor.seats.contains(seat) && !predecessor.keys.contains(key)
+            })
+        };
+        let replaced_count = self.seats.iter().zip(&self.keys).filter(is_replaced).count();
+        get_acceptance_threshold(self.get_size(), replaced_count)
+    }
+
+    /// Returns the lowest epoch that the current keys sign.
+    pub fn get_first_epoch(&self) -> Epoch {
+        self.handover.as_ref().map_or(0, |handover| handover.last_header.epoch.saturating_add(1))
+    }
+
+    /// Returns the position above which this committee's batches lie.
+    pub fn get_first_lane_position(&self) -> u64 {
+        self.handover.as_ref().map_or(0, |handover| handover.change.get_lane_position())
+    }
+
     /// Returns the lowest height that the current keys sign.
     pub fn get_first_height(&self) -> Height {
         self.handover.as_ref().map_or(0, |handover| handover.last_header.height).saturating_add(1)
@@ -142,14 +207,22 @@ impl Committee {
         self.find_retirement(header.epoch).is_some_and(|handover| handover.last_header == *header)
     }
 
+    /// Returns the committee that began after `header`, if that is the header of a known change.
+    pub(crate) fn find_successor(&self, header: &BlockHeader) -> Option<&Self> {
+        self.is_change_header(header).then(|| {
+            self.find_retirement(header.epoch.saturating_add(1))
+                .map_or(self, |later| &later.predecessor)
+        })
+    }
+
     /// Returns whether a change has followed `epoch`.
     pub fn is_retired_epoch(&self, epoch: Epoch) -> bool {
         self.find_retirement(epoch).is_some()
     }
 
-    /// Returns whether `key` was the signing key of `member`, and has been replaced.
-    pub fn is_retired_key(&self, member: ReplicaId, key: &PublicKey) -> bool {
-        let has_key = |committee: &Self| committee.keys.get(usize::from(member)) == Some(key);
+    /// Returns whether `key` was a member's signing key, and no longer is.
+    pub fn is_retired_key(&self, key: &PublicKey) -> bool {
+        let has_key = |committee: &Self| committee.keys.contains(key);
         !has_key(self) && self.list_handovers().any(|handover| has_key(&handover.predecessor))
     }
 
@@ -193,31 +266,16 @@ impl Committee {
 
     /// Returns the committee whose key signs the batch at `position` of `lane`. The start of
     /// an incarnation has no batch, but belongs to the new key, or the old one could forge a fork there.
-    fn get_at_lane_position(&self, lane: ReplicaId, position: u64) -> &Self {
-        let follows_batch = |handover: &&Handover| {
-            handover.change.members.iter().any(
-                |MemberChange::Update { bank, lane_position, .. }| {
-                    *bank == BankId(lane) && position < *lane_position
-                },
-            )
+    pub(crate) fn get_at_lane_position(&self, lane: ReplicaId, position: u64) -> &Self {
+        let follows_batch = |Handover { change, predecessor, .. }: &&Handover| {
+            change.members.iter().any(|member| {
+                position < member.get_lane_position()
+                    && (!matches!(member, MemberChange::Update { .. })
+                        || predecessor.find_replica(member.get_bank()) == Some(lane))
+            })
         };
         let earliest = self.list_handovers().filter(follows_batch).last();
         earliest.map_or(self, |handover| &handover.predecessor)
-    }
-
-    /// Lists the current keys, except a new one whose lane has no batch yet in `tips`.
-    pub fn list_active_keys(&self, tips: &[crate::Tip]) -> Vec<PublicKey> {
-        let mut keys: Vec<_> = self.keys.iter().copied().map(Some).collect();
-        let changes = self.list_handovers().flat_map(|handover| &handover.change.members);
-        for &MemberChange::Update { bank, lane_position, .. } in changes {
-            let position = tips[usize::from(bank)].position;
-            if lane_position > 0
-                && (position == lane_position || position == crate::UPGRADE_LANE_POSITION)
-            {
-                keys[usize::from(bank)] = None;
-            }
-        }
-        keys.into_iter().flatten().collect()
     }
 
     /// Returns n.
@@ -316,6 +374,14 @@ pub fn get_holder_count(replica_count: usize) -> usize {
     get_fault_bound(replica_count) + 3
 }
 
+/// See [`Committee::get_acceptance_threshold`].
+pub fn get_acceptance_threshold(member_count: usize, replaced_count: usize) -> usize {
+    let count_members = |threshold: Threshold| threshold.get_size(member_count);
+    count_members(Threshold::Liveness)
+        .saturating_sub(replaced_count)
+        .max(count_members(Threshold::ExecutionResult))
+}
+
 /// Returns f for `replica_count` members.
 pub fn get_fault_bound(replica_count: usize) -> usize {
     replica_count.saturating_sub(1) / 3
@@ -340,6 +406,10 @@ impl Keyring {
         self.committee.get_bank(self.own_id)
     }
 
+    pub fn get_own_shard_index(&self) -> ReplicaId {
+        self.committee.get_shard_index(self.own_id)
+    }
+
     /// Signs `value` as this member.
     pub fn sign_value<T: Signable>(&self, value: T) -> Signed<T> {
         let signature = self.signer.sign_digest(&value.compute_digest(&self.committee.cluster_id));
@@ -353,7 +423,7 @@ impl Keyring {
 
     /// Returns whether a change has replaced the key of `signer`.
     pub fn has_retired_key(&self) -> bool {
-        self.committee.is_retired_key(self.own_id, &self.signer.get_public_key())
+        self.committee.is_retired_key(&self.signer.get_public_key())
     }
 
     /// Verifies that `signer` made the signature, whether or not the committee knows its key.

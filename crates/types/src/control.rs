@@ -44,6 +44,7 @@ pub enum Control {
     ArchivedHeight(crate::Height),
     /// The stored bytes that the lane has carried for each bank since its previous such record.
     LaneUsage(Vec<(crate::BankId, u64)>),
+    Readiness(Box<SignedReadiness>),
 }
 
 /// The clock of a member that is idle or whose lane lags. It counts like the timestamp of a batch of its lane.
@@ -56,6 +57,45 @@ pub struct ClockReading {
 
 impl Signable for ClockReading {
     const DOMAIN: &'static str = "clock-reading";
+}
+
+/// An observer that is to become a member states that it follows the ledger, and has all history.
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct Readiness {
+    pub node: crate::NodeId,
+    /// The ledger time of its latest block.
+    pub ledger_time: Micros,
+    /// Of its process, which thereby learns that it is older than the next committee.
+    pub nonce: Digest,
+}
+
+impl Signable for Readiness {
+    const DOMAIN: &'static str = "readiness";
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct SignedReadiness {
+    pub value: Readiness,
+    pub signature: crate::Signature,
+}
+
+impl SignedReadiness {
+    /// Verifies the signature of the node, which `participants` list.
+    pub fn verify_signature(
+        &self,
+        committee: &Committee,
+        participants: &crate::Participants,
+    ) -> bool {
+        let (digest, signature) =
+            (self.value.compute_digest(&committee.cluster_id), self.signature);
+        participants.nodes.get(&self.value.node).is_some_and(|record| {
+            committee.scheme.verify_all(&[crate::SignatureCheck {
+                key: record.signing_key,
+                digest,
+                signature,
+            }])
+        })
+    }
 }
 
 /// Restarts the signer's lane after it has lost its disk.

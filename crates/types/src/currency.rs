@@ -121,8 +121,13 @@ impl CertifiedCurrency {
             return self.value == expected;
         }
         let digest = self.value.compute_digest(&committee.cluster_id);
-        let threshold = committee.get_threshold(Threshold::ExecutionResult);
-        (committee.list_since(0, Period::Day(0)))
-            .any(|signers| signers.verify_set_strictly(digest, &self.signatures, threshold))
+
+        (committee.list_since(0, Period::Day(0))).any(|signers| {
+            signers.verify_set_strictly(
+                digest,
+                &self.signatures,
+                signers.get_threshold(Threshold::ExecutionResult),
+            )
+        })
     }
 }

@@ -420,6 +420,13 @@ impl Genesis {
     pub fn create_committee(&self, scheme: Arc<dyn SignatureScheme>) -> Committee {
         Committee {
             cluster_id: self.compute_cluster_id(),
+            seats: crate::Seat::list_first(self.members.len()),
+            shard_code: self
+                .members
+                .len()
+                .clamp(1, crate::MAX_REPLICAS)
+                .try_into()
+                .expect("a code has up to MAX_REPLICAS shards"),
             keys: self.members.iter().map(|member| member.signing_key).collect(),
             transport_keys: self.members.iter().map(|member| (member.transport_key, 0)).collect(),
             scheme,

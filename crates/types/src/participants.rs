@@ -13,6 +13,8 @@ pub type NodeId = u16;
 
 /// Bounds every [`NodeId`].
 pub const MAX_NODE_COUNT: usize = 1_024;
+/// The smallest committee that tolerates a fault.
+pub const MIN_MEMBER_COUNT: u16 = 4;
 /// Bounds every [`BankId`].
 pub const MAX_BANK_COUNT: usize = 128;
 
@@ -22,6 +24,8 @@ pub struct BankRecord {
     pub admin_key: PublicKey,
     /// The node that is to be the bank's member of the committee.
     pub member_node: Option<NodeId>,
+    /// Without a `member_node`, the bank stays a member until the committee has this many others.
+    pub min_member_count: u16,
     pub is_suspended: bool,
     /// Whether other banks can only return its payments.
     pub is_closed: bool,
@@ -56,6 +60,7 @@ impl BankRecord {
             name,
             admin_key,
             member_node: None,
+            min_member_count: 0,
             is_suspended: false,
             is_closed: false,
             address_change_count: 0,
@@ -95,6 +100,12 @@ impl Participants {
     pub fn find_admin(&self, key: &PublicKey) -> Option<BankId> {
         let mut banks = BankId::enumerate_rows(&self.banks);
         banks.find_map(|(bank, record)| (record.admin_key == *key).then_some(bank))
+    }
+
+    /// Lists the members that the consortium has asked for.
+    pub fn list_requested_seats(&self) -> impl Iterator<Item = crate::Seat> {
+        BankId::enumerate_rows(&self.banks)
+            .filter_map(|(bank, record)| Some(crate::Seat { bank, node: record.member_node? }))
     }
 
     /// Lists the nodes that are not removed.

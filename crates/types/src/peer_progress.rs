@@ -69,6 +69,12 @@ impl PeerTable {
         Self { peers: vec![peer; replica_count], request_count: 0 }
     }
 
+    /// Forgets all peers, for a committee of `replica_count`. The numbers of requests continue, and
+    /// earlier indexes stay valid, because responses and jobs may still be under way.
+    pub fn reset_peers(&mut self, replica_count: usize) {
+        self.peers = Self::new(replica_count.max(self.peers.len())).peers;
+    }
+
     /// Counts a request to `peer`, and returns its unique number.
     pub fn record_request(&mut self, peer: ReplicaId) -> u64 {
         self.request_count += 1;

@@ -60,16 +60,26 @@ pub struct SnapshotCertificate {
 impl SnapshotCertificate {
     /// Verifies both certificates, and that they name the same block.
     pub fn verify_signatures(&self, committee: &Committee) -> bool {
-        let digest = self.manifest.compute_digest(&committee.cluster_id);
-        self.block.header.compute_digest(&committee.cluster_id) == self.manifest.header_digest
-            && self.manifest.height == self.block.header.height
-            && committee.find_signers(&self.block.header).is_some_and(|signers| {
-                signers.verify_set(
-                    digest,
-                    &self.signatures,
-                    signers.get_threshold(Threshold::ExecutionResult),
-                )
-            })
-            && self.block.verify_signatures(committee)
+        self.find_signers(committee).is_some()
+    }
+
+    /// Returns the committee that has signed, if the certificate is valid. The snapshot of a change's
+    /// block is the first that the new committee signs. Earlier releases had the old one sign it.
+    pub fn find_signers<'a>(&self, committee: &'a Committee) -> Option<&'a Committee> {
+        let (header, digest) =
+            (&self.block.header, self.manifest.compute_digest(&committee.cluster_id));
+        let is_valid = header.compute_digest(&committee.cluster_id) == self.manifest.header_digest
+            && self.manifest.height == header.height
+            && self.block.verify_signatures(committee);
+        let successor = committee.find_successor(header);
+        let mut candidates =
+            successor.into_iter().chain(committee.find_signers(header)).filter(|_| is_valid);
+        candidates.find(|signers| {
+            signers.verify_set(
+                digest,
+                &self.signatures,
+                signers.get_threshold(Threshold::ExecutionResult),
+            )
+        })
     }
 }

@@ -109,6 +109,8 @@ impl Entry {
                 | ConsortiumAction::CloseBank { .. }
                 | ConsortiumAction::AddNode(_)
                 | ConsortiumAction::RemoveNode { .. }
+                | ConsortiumAction::SetMember { .. }
+                | ConsortiumAction::RemoveMember { .. }
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
                 | ConsortiumAction::ForceRules { .. }

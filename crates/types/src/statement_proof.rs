@@ -220,7 +220,13 @@ impl StatementCertificate {
             committee.get_threshold(Threshold::ExecutionResult),
         );
         let is_valid = (committee.list_since(self.summary.closing_height, self.summary.period))
-            .any(|signers| signers.verify_set_strictly(digest, &self.signatures, threshold));
+            .any(|signers| {
+                signers.verify_set_strictly(
+                    digest,
+                    &self.signatures,
+                    signers.get_threshold(Threshold::ExecutionResult),
+                )
+            });
         is_valid.then_some(()).ok_or(StatementError::InvalidSignatures { threshold })
     }
 }

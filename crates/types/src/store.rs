@@ -23,15 +23,22 @@ pub enum Record {
     RejoinState { is_rejoining: bool },
 }
 
+impl SnapshotManifest {
+    /// Returns whether the batch `id` is executed or void in this snapshot.
+    pub fn covers_batch(&self, id: &crate::BatchId) -> bool {
+        // A lane that it lacks is of another committee. All of a later one's positions are higher.
+        let positions = &self.lane_positions;
+        let executed = positions.get(usize::from(id.lane)).or(positions.iter().max());
+        executed.is_none_or(|&executed| id.position <= executed)
+    }
+}
+
 impl Record {
     /// Returns whether recovery from `snapshot` needs this record. Of the `RejoinState` records it
     /// needs only the latest.
     pub fn is_needed_after(&self, snapshot: &SnapshotManifest) -> bool {
         match self {
-            Self::Batch(batch) => snapshot
-                .lane_positions
-                .get(usize::from(batch.id.lane))
-                .is_some_and(|&executed| batch.id.position > executed),
+            Self::Batch(batch) => !snapshot.covers_batch(&batch.id),
             Self::Block(block) => block.header.height > snapshot.height,
             Self::Certificate(certificate) => certificate.header.height > snapshot.height,
             Self::Consensus { epoch, .. } => *epoch >= snapshot.next_epoch,

@@ -43,7 +43,7 @@ fn shared_enums_keep_their_variants() {
     assert_variants::<VoteKind>("Proposal:1 Prepare:1 Commit:1");
     assert_variants::<Replication>("Full:1 Partial:1");
     assert_variants::<BatchForm>("Compact:1 Full:1 Shard:2");
-    assert_variants::<MemberChange>("Update:115");
+    assert_variants::<MemberChange>("Update:115 Admit:117 Remove:11");
 }
 
 #[test]

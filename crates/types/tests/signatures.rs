@@ -163,6 +163,8 @@ fn block_certificates_follow_the_strict_rule() {
     for (torsion, expected) in [(EIGHT_TORSION[0], true), (EIGHT_TORSION[1], false)] {
         let check = sign_with_torsion(header.compute_digest(&cluster_id), Scalar::ONE, torsion);
         let committee = Committee {
+            seats: wulan_types::Seat::list_first(1),
+            shard_code: wulan_types::testing::TestCluster::new(4).committee.shard_code,
             transport_keys: Vec::new(),
             cluster_id,
             keys: vec![check.key],

@@ -35,6 +35,7 @@ const ERROR_DELAY: Duration = Duration::from_secs(2);
 /// The member whose history is archived. Each call reads the current state.
 pub trait Member: Send + Sync + 'static {
     fn get_identity(&self) -> ArchiveIdentity;
+    /// Returns the number of its bank, which selects its shards.
     fn get_replica_id(&self) -> ReplicaId;
     fn open_history(&self) -> Result<LocalHistory>;
     fn get_imported_archive(&self) -> Option<Arc<LegacyArchiveReader>> {

@@ -73,7 +73,7 @@ impl Assembler {
         BlockSources {
             height,
             member,
-            bank: committee.get_bank(member),
+            bank: wulan_types::BankId(member),
             committee,
             archived,
             local,

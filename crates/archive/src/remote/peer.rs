@@ -71,7 +71,7 @@ pub async fn forward_peer(
 
 /// Returns the archives of the other members. Each connects when it is first read.
 pub fn connect_to_peers(history: &KeyHistory, keyring: &Keyring) -> Vec<Arc<dyn SegmentCatalog>> {
-    let peers = (0..).zip(history.get_identities()).filter(|&(id, _)| id != keyring.own_id);
+    let peers = (0..).zip(history.list_identities()).filter(|&(id, _)| id != keyring.own_id);
     let create_catalog = |(_, identity): (ReplicaId, &Identity)| {
         let connector = PeerConnector { identity: identity.clone(), keyring: keyring.clone() };
         Arc::new(RemoteCatalog(Client::new(connector))) as _

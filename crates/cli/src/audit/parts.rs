@@ -158,14 +158,10 @@ impl Part {
         let committee = history.key_history.get_committee();
         let archive = history.archives.current.as_ref().filter(|_| self.origin == Origin::Archive);
         let (source, member) = match archive {
-            Some(archive) => {
-                (archive.store.open_source(self.segment), committee.find_replica(archive.bank))
-            }
-            None => {
-                (history.directory.open_source(&self.segment), Some(history.directory.get_member()))
-            }
+            Some(archive) => (archive.store.open_source(self.segment), archive.bank.0),
+            None => (history.directory.open_source(&self.segment), history.directory.get_member()),
         };
-        let member = member.context("the archive's bank is no member")?;
+
         let reader = SegmentReader::new(source.clone(), committee.cluster_id, self.segment);
         let is_absent =
             |file| matches!(reader.read_description(file), Err(ReadError::Missing { .. }));

@@ -120,7 +120,7 @@ impl StoredHistory {
             archive_location.is_some() || has_archive(home_directory, &config.archive);
         let archives = Archives::open(&archive_config, is_required, cluster_id, member)?;
         if let (Some(archive), Some(member), None) = (&archives.current, member, copy) {
-            let bank = key_history.get_committee().get_bank(member);
+            let bank = wulan_types::BankId(member);
             archive.store.check_identity(ArchiveIdentity::new(cluster_id, bank))?;
         }
         let mut reader: Arc<dyn HistoryReader> = directory.clone();

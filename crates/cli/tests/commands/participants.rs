@@ -198,3 +198,76 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
     run_wulan(path, "transfer --from 4-1 --to 0-1 --amount 30 --key bank-4/new.key", 0);
     assert_eq!(run_wulan(path, "members", 0)["banks"][4]["is_closed"], true);
 }
+
+#[track_caller]
+fn wait_for_members(directory: &Path, home: &str, expected: &[u64]) {
+    wait_for_status(directory, home, "the committee has changed", |status| {
+        let nodes = status["members"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .map(|member| member["node_id"].as_u64());
+        nodes.eq(expected.iter().copied().map(Some)) && status["is_ready"] == true
+    });
+}
+
+#[test]
+fn a_new_bank_becomes_a_member_and_genesis_members_leave() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_with_options(path, "--policy fixed:pbft:coded");
+    let text = "x".repeat(600);
+    run_wulan(
+        path,
+        &format!("transfer --from 0-1 --to 1-1 --amount 7 --remittance {text} --receipt old.json"),
+        0,
+    );
+    expect_error(
+        path,
+        "admin propose remove-member --bank 0 --min-member-count 4 --output early.json",
+        "3 members would remain",
+    );
+    run_wulan(path, "register bank --directory bank-4 --name New --bank 4", 0);
+    submit_proposal(path, "add-bank bank-4/bank.json", 0..3, 0);
+    for (node, bank) in [(9, 4), (7, 1)] {
+        register_node(path, node, &format!("--bank {bank}"));
+        submit_proposal(path, &format!("add-node node-{node}/node.json"), 0..3, 0);
+    }
+    expect_error(
+        path,
+        "admin propose set-member --bank 2 --node 9 --output wrong.json",
+        "bank 2 has no node 9",
+    );
+    // The node that is not running delays no other request.
+    submit_proposal(path, "set-member --bank 1 --node 7", 0..3, 0);
+    submit_proposal(path, "set-member --bank 4 --node 9", 0..3, 0);
+    let first_node = start_node(path, 9);
+    wait_for_members(path, "node-9", &[0, 1, 2, 3, 9]);
+    let _second_node = start_node(path, 7);
+    wait_for_members(path, "node-7", &[0, 7, 2, 3, 9]);
+    let result = submit_proposal(path, "remove-member --bank 0 --min-member-count 4", 1..4, 1);
+    assert!(result["error"].as_str().unwrap().contains("expected at least 4"), "{result}");
+    submit_proposal(path, "remove-member --bank 0 --min-member-count 4", 1..5, 0);
+    wait_for_members(path, "bank-0", &[7, 2, 3, 9]);
+
+    // The quorum needs both new members, of which one has restarted.
+    drop(first_node);
+    let _first_node = start_node(path, 9);
+    [0, 1, 2].into_iter().for_each(|bank| testnet.kill_replica(bank));
+    for name in ["genesis.changes.json", "genesis.participants.json"] {
+        fs::remove_file(path.join(name)).unwrap();
+    }
+    run_wulan(
+        path,
+        "transfer --from 0-1 --to 1-1 --amount 7 --remittance new --receipt new.json",
+        0,
+    );
+    for name in ["old", "new"] {
+        run_wulan(path, &format!("verify-receipt {name}.json"), 0);
+    }
+    assert_eq!(list_remittances(path, "feed 1 --key bank-1/terminal.key"), [text, "new".into()]);
+    submit_proposal(path, "close-day --day 1", 1..4, 0);
+    run_wulan(path, "statement 1 --day 1 --key bank-1/admin.key --output day.json", 0);
+    run_wulan(path, "verify-statement day.json", 0);
+    run_wulan(path, "audit --home node-9", 0);
+}

@@ -479,7 +479,12 @@ impl Cluster {
                 for peer in to.list_ids(&process.keyring) {
                     self.pass_event(
                         peer,
-                        Event::Peer { from: bank, key_generation, message: message.clone() },
+                        Event::Peer {
+                            committee_tag: self.committee.get_change_count() as u16,
+                            from: bank,
+                            key_generation,
+                            message: message.clone(),
+                        },
                     );
                 }
             }

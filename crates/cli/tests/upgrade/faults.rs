@@ -145,9 +145,8 @@ impl Signer for RetiredSigner {
 fn a_waiting_upgrade_does_not_hide_a_retired_key() {
     let mut cluster = Cluster::extract_sample(VERSION_2);
     let (committee, genesis_keys) = (&cluster.committee, &cluster.committee.get_at_epoch(0).keys);
-    let (bank, &key) = ((0..).zip(genesis_keys.iter()))
-        .find(|&(bank, key)| committee.is_retired_key(bank, key))
-        .unwrap();
+    let (bank, &key) =
+        ((0..).zip(genesis_keys.iter())).find(|&(_, key)| committee.is_retired_key(key)).unwrap();
     cluster.signer = Some(Arc::new(RetiredSigner(key)));
     cluster.start_replicas(&[bank]);
     cluster.assert_stalled(&[bank], "retired the keys of this replica");

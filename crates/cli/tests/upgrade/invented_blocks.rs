@@ -77,7 +77,8 @@ fn forge_block(cluster: &Cluster, parent: &Block, fault: &str) -> (Block, Batch)
         "its batches" => block.batches.push(batch.id),
         "its decision" => record.input.reports.push(decode_zeros()),
         "it changes keys" => {
-            let identity = cluster.open_home(0).key_history.get_identities()[0].clone();
+            let identity =
+                cluster.open_home(0).key_history.list_identities().next().unwrap().clone();
             record.input.key_change = Some(KeyChange {
                 number: cluster.committee.get_change_count() + 1,
                 closed_day_count: (cluster.sample.version == 2).into(),

@@ -274,7 +274,8 @@ impl Client {
 
     /// Returns the replica that is asked first for a page of `scope`.
     fn select_page_home(&self, scope: PageScope) -> ReplicaId {
-        let bank_replica = self.0.cluster.get_committee().find_replica(scope.get_bank());
-        bank_replica.filter(|_| self.0.options.is_home_arbitrary).unwrap_or(self.0.home_replica)
+        let bank_replica = Some(scope.get_bank().0)
+            .filter(|&own| self.0.options.is_home_arbitrary && self.0.cluster.has_replica(own));
+        self.0.cluster.list_replicas(bank_replica.unwrap_or(self.0.home_replica))[0]
     }
 }

@@ -76,9 +76,10 @@ struct PageRead<'a> {
 impl<'a> PageRead<'a> {
     fn start(client: &'a Client, request: PageRequest, home: ReplicaId) -> Self {
         let PageRequest { query, contents, covers_receipts, with_events, .. } = request;
-        let replica_count = client.0.cluster.get_committee().get_size();
+        let members = client.0.cluster.list_replicas(home);
+
         let (replicas, first_count) =
-            client.0.state.lock().feed_source.order_replicas(Instant::now(), home, replica_count);
+            client.0.state.lock().feed_source.order_replicas(Instant::now(), &members);
         let mut read = Self {
             client,
             query,
@@ -305,7 +306,8 @@ impl Client {
                 Event::ComparisonDue => read.ask_next_replica(),
                 Event::HedgeDue => {
                     // Doubling passes f silent replicas within a few steps.
-                    let asked_count = replica_count - read.unasked_replicas.len();
+                    let asked_count =
+                        replica_count.saturating_sub(read.unasked_replicas.len()).max(1);
                     (0..asked_count).for_each(|_| read.ask_next_replica());
                     read.schedule_hedge();
                 }

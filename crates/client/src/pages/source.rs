@@ -20,14 +20,15 @@ pub(crate) struct FeedSource {
 }
 
 impl FeedSource {
-    /// Returns all replicas in the order in which to ask them, and how many to ask at once.
+    /// `members` starts with the home replica. Returns them in the order in which to ask them, and how many to ask at once.
     pub(super) fn order_replicas(
         &mut self,
         now: Instant,
-        home: ReplicaId,
-        replica_count: usize,
+        members: &[ReplicaId],
     ) -> (Vec<ReplicaId>, usize) {
-        let (source, is_complete) = self.last_page.unwrap_or((home, true));
+        let home = members[0];
+        let (source, is_complete) =
+            self.last_page.filter(|(source, _)| members.contains(source)).unwrap_or((home, true));
         let is_comparison = (source != home || !is_complete)
             && now >= *self.compared_at.get_or_insert(now) + COMPARISON_INTERVAL;
         if is_comparison {
@@ -36,11 +37,14 @@ impl FeedSource {
         }
         // The home replica may be down, so every other comparison is with the next peer in turn.
         let skips_home = is_comparison && self.comparison_count.is_multiple_of(2);
-        let first_peer = usize::from(home) + 1 + self.comparison_count / 2;
-        let peers = (0..replica_count).map(|index| (first_peer + index) % replica_count);
+        let peers = members
+            .iter()
+            .cycle()
+            .skip(1 + self.comparison_count / 2 % members.len())
+            .take(members.len());
         let mut replicas = vec![source];
         replicas.extend((!skips_home).then_some(home));
-        replicas.extend(peers.map(|id| id as ReplicaId));
+        replicas.extend(peers);
         let mut listed = ReplicaSet::default();
         replicas.retain(|&id| listed.insert(id));
         (replicas, 1 + usize::from(is_comparison))
@@ -62,8 +66,9 @@ mod tests {
     fn list_second_replicas(replica: ReplicaId, is_complete: bool) -> Vec<ReplicaId> {
         let (mut source, start) = (FeedSource::default(), Instant::now());
         source.record_page(replica, is_complete);
-        let orders =
-            (0..13).map(|step| source.order_replicas(start + step * COMPARISON_INTERVAL / 2, 0, 4));
+        let orders = (0..13).map(|step| {
+            source.order_replicas(start + step * COMPARISON_INTERVAL / 2, &[0, 1, 2, 3])
+        });
         orders.filter(|(_, count)| *count == 2).map(|(replicas, _)| replicas[1]).collect()
     }
 

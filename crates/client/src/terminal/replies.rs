@@ -23,6 +23,7 @@ impl Terminal {
         replica: ReplicaId,
         failure: ConnectionFailure,
     ) {
+        self.follow_committee();
         match failure {
             ConnectionFailure::Closed => {}
             ConnectionFailure::Unreachable | ConnectionFailure::PortFull => {
@@ -56,7 +57,8 @@ impl Terminal {
         if let ServerMessage::Answer { answer: QueryAnswer::KeyChanges(changes), .. } = &message {
             self.handle_changes(replica, changes);
         }
-        let known_count = self.cluster.get_change_count();
+        self.follow_committee();
+        let known_count = self.change_count;
         let is_valid = match message {
             ServerMessage::Receipt(receipt) => self.handle_receipt(now, replica, receipt),
             ServerMessage::ShortReceipt { .. } => false,
@@ -167,7 +169,7 @@ impl Terminal {
                 Completion::Receipt(receipt)
             }
             (QueryKind::Lookup { id }, QueryAnswer::Absence(absence))
-                if absence.signer == replica
+                if Some(absence.signer) == cluster.find_signer(replica)
                     && absence.value.id == *id
                     && cluster.get_committee().verify_signed(&absence) =>
             {
@@ -185,7 +187,13 @@ impl Terminal {
             (QueryKind::NetPositions { .. }, positions @ QueryAnswer::NetPositions { .. }) => {
                 Completion::Answer(Box::new(positions))
             }
-            (kind, answer) if cluster.verifier.verify_report(replica, kind, &answer) => {
+            (kind, answer)
+                if cluster.verifier.verify_report(
+                    cluster.find_signer(replica).unwrap_or(wulan_types::NO_REPLICA),
+                    kind,
+                    &answer,
+                ) =>
+            {
                 Completion::Answer(Box::new(answer))
             }
             _ => return false,

@@ -50,8 +50,7 @@ pub(super) struct Router {
 }
 
 impl Router {
-    pub(super) fn new(replica_count: usize, key: &PublicKey, home_replica: ReplicaId) -> Self {
-        let mut order: Vec<_> = (0..replica_count as ReplicaId).collect();
+    pub(super) fn new(mut order: Vec<ReplicaId>, key: &PublicKey, home_replica: ReplicaId) -> Self {
         order.sort_by_cached_key(|&replica| {
             (replica != home_replica).then(|| hash_value("failover", &(key, replica)))
         });
@@ -67,6 +66,17 @@ impl Router {
             jitter: key.0[0],
             outputs: Vec::new(),
         }
+    }
+
+    /// Follows a committee of `replicas`. The first standby succeeds a home replica that has left,
+    /// and `home_replica` returns to the front with its bank.
+    pub(super) fn set_replicas(&mut self, replicas: &[ReplicaId], home_replica: ReplicaId) {
+        self.order.retain(|replica| replicas.contains(replica));
+        let new_replicas = Vec::from_iter(
+            replicas.iter().copied().filter(|replica| !self.order.contains(replica)),
+        );
+        self.order.extend(new_replicas);
+        self.order.sort_by_key(|&replica| replica != home_replica);
     }
 
     pub(super) fn get_home_replica(&self) -> ReplicaId {

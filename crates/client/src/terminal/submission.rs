@@ -118,7 +118,7 @@ impl Submission {
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
         let reason = refusals.iter().copied().max_by_key(count_reason)?;
         let is_waiting = self.list_waiting().next().is_some();
-        let is_refused = if self.attempts.len() == committee.get_size() && !is_waiting {
+        let is_refused = if self.attempts.len() >= committee.get_size() && !is_waiting {
             refusals.len() + absences.len() >= committee.get_threshold(Threshold::Refusal)
         } else if reason == Refusal::Busy {
             // A replica that has not answered has probably accepted the request.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_types::{Cut, Digest, Micros, Slot, View};
+use wulan_types::{Digest, Micros, Slot, View};
 
 use crate::context::Context;
 use crate::{Ballot, Certificate, ChainBlock, Host};
@@ -25,11 +25,6 @@ pub struct Chain {
 impl Chain {
     pub fn get_block(&self, digest: &Digest) -> Option<&Arc<ChainBlock>> {
         self.blocks.get(digest)
-    }
-
-    pub fn find_cut(&self, slot: Slot, digest: &Digest) -> Option<Arc<Cut>> {
-        let blocks = self.blocks.values().filter(|block| block.vote.value.slot == slot);
-        blocks.map(|block| &block.cut).find(|cut| cut.compute_digest() == *digest).cloned()
     }
 
     pub fn get_proposal(&self, view: View) -> Option<&Arc<ChainBlock>> {

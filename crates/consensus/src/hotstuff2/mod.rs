@@ -489,10 +489,6 @@ impl Protocol for HotStuff2 {
         self.context.get_latest_vote(signer)
     }
 
-    fn find_cut(&self, slot: Slot, digest: &Digest) -> Option<Arc<Cut>> {
-        self.chain.find_cut(slot, digest)
-    }
-
     fn has_signed(&self, vote: &Vote) -> bool {
         // A vote at or below the checkpoint still matters: its view bounds all later votes.
         self.own_votes

@@ -15,7 +15,9 @@ mod shards;
 mod vote_delay;
 mod withholding;
 
+use std::sync::Arc;
 use wulan_mempool::Message::{Acks, Forward};
+
 use wulan_replica::{Action, Core, Event, PeerMessage, Replica, ReplicaStatus};
 use wulan_types::Micros;
 
@@ -80,9 +82,25 @@ impl ByzantineReplica {
     }
 }
 
+impl ByzantineReplica {
+    /// Forgets all that names the members of the previous committee.
+    fn restart_attacks(&mut self) {
+        let hooks = ByzantineHooks::new(self.attacker.keyring.clone(), self.shared_faults.clone());
+        self.latest_tips = hooks.latest_tips.clone();
+        self.replica.set_hooks(Box::new(hooks));
+        (self.vote_delay, self.equivocator, self.shard_withholder) = Default::default();
+        self.reactions.clear();
+    }
+}
+
 impl Core for ByzantineReplica {
     fn handle_event(&mut self, now: Micros, event: Event) {
         let attacker = &mut self.attacker;
+        let committee = &attacker.keyring.committee;
+        let is_foreign = matches!(event, Event::Peer { committee_tag, .. } if u32::from(committee_tag) != committee.get_change_count());
+        if is_foreign || !committee.get_ids().contains(&attacker.keyring.own_id) {
+            return self.replica.handle_event(now, event);
+        }
         if attacker.has_fault(FaultKind::Censor) && is_request(&event) {
             return;
         }
@@ -129,6 +147,15 @@ impl Core for ByzantineReplica {
         let attacker = &mut self.attacker;
         attacker.faults = self.shared_faults.load_faults();
         let mut actions = self.replica.poll(now);
+        let keyring = self.replica.get_keyring();
+        if !Arc::ptr_eq(&keyring.committee, &attacker.keyring.committee) {
+            attacker.keyring = keyring.clone();
+            self.restart_attacks();
+            return actions;
+        }
+        if !keyring.committee.get_ids().contains(&keyring.own_id) {
+            return actions;
+        }
         for action in &actions {
             if let Action::Send {
                 message: PeerMessage::Mempool(Acks { incarnation, .. }), ..
@@ -172,7 +199,10 @@ impl Core for ByzantineReplica {
     }
 
     fn get_deadline(&self) -> Micros {
-        let flood_at = self.attacker.is_flooding().then_some(self.flooder.next_burst_at);
+        let keyring = &self.attacker.keyring;
+        let is_member = keyring.committee.get_ids().contains(&keyring.own_id);
+        let flood_at =
+            (is_member && self.attacker.is_flooding()).then_some(self.flooder.next_burst_at);
         let deadlines = [flood_at, self.vote_delay.get_deadline()];
         deadlines.into_iter().flatten().fold(self.replica.get_deadline(), Micros::min)
     }

@@ -36,7 +36,8 @@ pub(super) struct AuthorityModel {
     pub open_day: Day,
     /// Whether the current block has closed `open_day`.
     is_day_ending: bool,
-    quorum: usize,
+    /// The banks whose approvals count.
+    pub member_banks: HashSet<BankId>,
     validity_before_us: Micros,
     applied_proposals: Vec<ConsortiumProposal>,
 }
@@ -47,7 +48,7 @@ impl AuthorityModel {
             let terminals = member.terminals.iter().map(move |&key| (key, (bank, Role::Terminal)));
             terminals.chain([(member.admin_key, (bank, Role::Admin))])
         });
-        let quorum = get_quorum(genesis.members.len());
+        let member_banks = BankId::enumerate_rows(&genesis.members).map(|(bank, _)| bank).collect();
         Self {
             keys: keys.collect(),
             restrictions: HashMap::new(),
@@ -62,7 +63,7 @@ impl AuthorityModel {
             currency: genesis.parameters.currency,
             open_day: 1,
             is_day_ending: false,
-            quorum,
+            member_banks,
             validity_before_us: genesis.parameters.validity_before_us,
             applied_proposals: Vec::new(),
         }
@@ -146,6 +147,15 @@ impl AuthorityModel {
         self.applied_proposals.contains(proposal)
             || self.currency.map(ConsortiumAction::SetCurrency).as_ref() == Some(&proposal.action)
             || matches!(proposal.action, ConsortiumAction::CloseDay { day, .. } if closed_days.contains(&day))
+    }
+
+    pub fn apply_change(&mut self, change: &wulan_types::KeyChange) {
+        for member in &change.members {
+            match member.get_identity() {
+                Some(_) => self.member_banks.insert(member.get_bank()),
+                None => self.member_banks.remove(&member.get_bank()),
+            };
+        }
     }
 
     /// Returns whether a business day ends with the current block.
@@ -381,7 +391,11 @@ impl AuthorityModel {
         let banks: HashSet<_> =
             approvers.filter(|(_, role)| *role == Role::Admin).map(|(bank, _)| bank).collect();
         let mut defects = vec![
-            (banks.len() < self.quorum, Rejection::InsufficientApprovals),
+            (
+                banks.iter().filter(|bank| self.member_banks.contains(bank)).count()
+                    < get_quorum(self.member_banks.len()),
+                Rejection::InsufficientApprovals,
+            ),
             (self.applied_proposals.contains(proposal), Rejection::AlreadyExists),
             (ledger_time > proposal.expires_at, Rejection::ProposalExpired),
             (

@@ -73,9 +73,9 @@ impl MemberModel {
 
     /// Entries do not show when a replica starts with its new keys, so any of them may be inactive.
     /// The simulator sees the batches, and checks this outcome exactly.
-    pub fn may_lose_quorum(&self, replacement: &KeyReplacement) -> bool {
+    pub fn may_lose_quorum(&self, replacement: &KeyReplacement, member_count: usize) -> bool {
         let others = self.replaced_replicas.iter().filter(|&&bank| bank != replacement.bank);
-        replacement.replica.is_some() && others.count() >= (self.members.len() - 1) / 3
+        replacement.replica.is_some() && others.count() >= (member_count - 1) / 3
     }
 
     pub fn replace_keys(&mut self, replacement: &KeyReplacement) {

@@ -240,7 +240,10 @@ impl<'a> LedgerModel<'a> {
         if entry.outcome == Outcome::Rejected(Rejection::TooManyKeyChanges)
             && let Operation::Consortium(request) = operation
             && let Some(replacement) = request.get_key_replacement()
-            && self.authority.members.may_lose_quorum(replacement)
+            && self
+                .authority
+                .members
+                .may_lose_quorum(replacement, self.authority.member_banks.len())
         {
             rejections.push(Rejection::TooManyKeyChanges);
         }
@@ -319,6 +322,8 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::CloseBank { .. }
                 | ConsortiumAction::AddNode(_)
                 | ConsortiumAction::RemoveNode { .. }
+                | ConsortiumAction::SetMember { .. }
+                | ConsortiumAction::RemoveMember { .. }
                 | ConsortiumAction::ForceRules { .. }
                 | ConsortiumAction::ActivateRules { .. } => {}
             },
@@ -448,6 +453,10 @@ impl<'a> LedgerModel<'a> {
                 format!("block {height} has net positions {actual:?}, expected {expected:?}")
             });
         }
+    }
+
+    pub fn apply_change(&mut self, change: &wulan_types::KeyChange) {
+        self.authority.apply_change(change)
     }
 
     /// Compares the `closing_entries` of the block, which are its calendar's close and its alerts.

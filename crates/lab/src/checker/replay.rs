@@ -174,4 +174,5 @@ fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut 
         violations
             .add_violation(ViolationKind::WrongOutcome, || format!("block {height} {problem}"));
     }
+    block.decision.get_key_change().into_iter().for_each(|change| model.apply_change(change));
 }

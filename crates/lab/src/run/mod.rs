@@ -131,9 +131,15 @@ async fn run_processes(
         ));
     }
     let (idle_sender, back_office_idle) = tokio::sync::watch::channel(());
-    tasks.extend(plan.scenario.back_office.map(move |_| idle_sender).map(|idle_sender| {
-        back_office::supervise_back_office(plan.clone(), schedule.clone(), idle_sender)
-    }));
+    if plan.scenario.back_office.is_some() {
+        tasks.spawn(back_office::supervise_back_office(
+            plan.clone(),
+            schedule.clone(),
+            idle_sender,
+        ));
+    } else {
+        tasks.spawn(back_office::supervise_changes(plan.clone(), schedule.clone(), idle_sender));
+    }
     let printer = shows_progress.then(|| {
         let statuses = timeline.statuses.clone();
         tokio::spawn(progress::print_progress(plan.clone(), statuses, schedule.clone(), progress))

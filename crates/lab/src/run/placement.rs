@@ -83,8 +83,9 @@ fn resolve_host(host: &str) -> Result<IpAddr> {
 }
 
 impl Placement {
-    pub fn new(options: &HostOptions, replica_count: usize) -> Result<Self> {
-        let port_count = PORTS_PER_REPLICA * replica_count as u16;
+    /// Also reserves the ports of `added_count` nodes after the replicas.
+    pub fn new(options: &HostOptions, replica_count: usize, added_count: usize) -> Result<Self> {
+        let port_count = PORTS_PER_REPLICA * (replica_count + added_count) as u16;
         let is_one_machine = options.hosts.is_empty();
         let hosts = if is_one_machine {
             vec![Ipv4Addr::LOCALHOST.to_string()]

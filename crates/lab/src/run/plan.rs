@@ -42,7 +42,15 @@ impl Plan {
     /// `scenario` is as its file has it.
     pub fn new(arguments: &RunArguments, scenario: Scenario) -> Result<Self> {
         let scenario = arguments.scenario_options.apply_overrides(scenario)?;
-        let placement = Placement::new(&arguments.host_options, scenario.replicas)?;
+        let placement = Placement::new(
+            &arguments.host_options,
+            scenario.replicas,
+            scenario.count_added_nodes(),
+        )?;
+        ensure!(
+            arguments.host_options.hosts.is_empty() || scenario.list_changes().is_empty(),
+            "[[phase.change]] needs one machine"
+        );
         let workload = Workload::new(&scenario);
         let options = &arguments.process_options;
         let mut genesis = workload.create_genesis(&Ed25519, arguments.scenario_options.policy);

@@ -110,6 +110,30 @@ pub struct Phase {
     pub links: Vec<LinkOverride>,
     #[serde(default, rename = "fault")]
     pub faults: Vec<Fault>,
+    #[serde(default, rename = "change", skip_serializing_if = "Vec::is_empty")]
+    pub changes: Vec<CommitteeChange>,
+}
+
+/// What the operators propose from `at_s` on, once earlier changes are complete. The simulator ignores it.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CommitteeChange {
+    pub kind: CommitteeChangeKind,
+    pub banks: Vec<ReplicaId>,
+    #[serde(default)]
+    pub at_s: f64,
+}
+
+/// What happens to the member of each bank.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CommitteeChangeKind {
+    /// It becomes an observer.
+    Remove,
+    /// The bank's genesis node becomes its member again.
+    Admit,
+    /// A new node with new keys and an empty disk takes its seat.
+    Replace,
 }
 
 /// Ends the name of a phase in which the cluster adapts to the conditions of the next one.
@@ -131,7 +155,7 @@ impl Phase {
             fault.for_s.get_or_insert(duration_s + self.duration_s - fault.at_s);
         }
         let rate = Rate::Constant(self.rate.get_bounds()[1]);
-        vec![onset, Self { rate, faults: Vec::new(), ..self }]
+        vec![onset, Self { rate, faults: Vec::new(), changes: Vec::new(), ..self }]
     }
 }
 
@@ -276,6 +300,28 @@ impl Scenario {
             loss_fraction: reverse_loss.unwrap_or(loss_percent) / 100.0,
             loss_burst_us: loss_burst_ms.map_or(0, convert_milliseconds),
         }
+    }
+
+    /// Returns each change of the committee with its start.
+    pub fn list_changes(&self) -> Vec<(Micros, &CommitteeChange)> {
+        let phases = self.phases.iter().zip(self.list_phase_intervals());
+        phases
+            .flat_map(|(phase, interval)| {
+                phase
+                    .changes
+                    .iter()
+                    .map(move |change| (interval.start + convert_seconds(change.at_s), change))
+            })
+            .collect()
+    }
+
+    /// Counts the nodes that changes add to those of the genesis.
+    pub fn count_added_nodes(&self) -> usize {
+        let changes = self.phases.iter().flat_map(|phase| &phase.changes);
+        changes
+            .filter(|change| change.kind == CommitteeChangeKind::Replace)
+            .map(|change| change.banks.len())
+            .sum()
     }
 
     /// Returns all faults in order of their start. None ends after the last phase.

@@ -105,6 +105,19 @@ impl Scenario {
         for uplink in &phase.uplinks {
             check_range("bandwidth_mbit", uplink.bandwidth_mbit, BANDWIDTH_MBIT)?;
         }
+        for change in &phase.changes {
+            check_range("at_s", change.at_s, 0.0..=phase.duration_s)?;
+            self.check_replica_ids(&change.banks)?;
+            ensure!(
+                self.back_office.is_none(),
+                "[[phase.change]] and [back_office] exclude each other"
+            );
+            check_range(
+                "the number of all nodes",
+                self.replicas + self.count_added_nodes(),
+                0..=MAX_REPLICAS,
+            )?;
+        }
         let mut site_pairs = BTreeSet::new();
         for link in &phase.links {
             let [left, right] = &link.between;

@@ -23,16 +23,22 @@ pub(super) struct AckCheck {
     lanes: Vec<BTreeMap<Tip, LoggedBatch>>,
     /// The position of the latest batch of each lane in the chain.
     executed_positions: Vec<u64>,
-    faulty_members: ReplicaSet,
+    pub faulty_members: ReplicaSet,
+    /// The owner of each lane. All sets here hold nodes.
+    pub nodes: Vec<ReplicaId>,
+    pub first_position: u64,
 }
 
 impl AckCheck {
-    pub fn new(replica_count: usize) -> Self {
+    pub fn new(committee: &wulan_types::Committee, faulty_members: ReplicaSet) -> Self {
+        let replica_count = committee.get_size();
         let lanes = (0..replica_count).map(|_| BTreeMap::new()).collect();
         Self {
             lanes,
             executed_positions: vec![0; replica_count],
-            faulty_members: ReplicaSet::default(),
+            faulty_members,
+            nodes: committee.seats.iter().map(|seat| seat.node).collect(),
+            first_position: committee.get_first_lane_position(),
         }
     }
 
@@ -79,7 +85,7 @@ impl AckCheck {
         let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip());
         let supporters = batch.map(|batch| batch.supporters).unwrap_or_default();
         let mut possible_supporters = supporters.unite(self.faulty_members);
-        possible_supporters.insert(id.lane);
+        possible_supporters.insert(self.nodes[usize::from(id.lane)]);
         supporters.contains(sender)
             || possible_supporters.get_count() > get_fault_bound(self.lanes.len())
     }
@@ -165,7 +171,7 @@ mod tests {
 
     #[test]
     fn ack_supports_the_ancestors_of_its_batch_and_no_fork() {
-        let mut check = AckCheck::new(4);
+        let mut check = AckCheck::new(&TestCluster::new(4).committee, ReplicaSet::default());
         let [first, fork] = [1, 2].map(|time| log_batch(&mut check, Tip::default(), time));
         let child = log_batch(&mut check, first.get_tip(), 3);
         check.check_acks(1, &DiskModel::default(), &[child]).unwrap();
@@ -174,7 +180,7 @@ mod tests {
 
     #[test]
     fn repaired_member_supports_only_the_batches_from_before_its_repair() {
-        let mut check = AckCheck::new(4);
+        let mut check = AckCheck::new(&TestCluster::new(4).committee, ReplicaSet::default());
         check.mark_faulty(1);
         let earlier = log_batch(&mut check, Tip::default(), 1);
         check.mark_correct(1);

@@ -66,5 +66,5 @@ fn is_decodable(world: &World, height: Height, id: &BatchId) -> bool {
             None => {}
         }
     }
-    shard_count >= get_data_shard_count(world.keys.committee.get_size())
+    shard_count >= get_data_shard_count(world.plan.scenario.replicas)
 }

@@ -66,7 +66,8 @@ impl EpochVotes {
 }
 
 pub(super) struct Choices {
-    replica_count: usize,
+    /// The nodes of each committee, by its first epoch. All sets here hold nodes.
+    committees: BTreeMap<Epoch, Vec<ReplicaId>>,
     /// The replicas that are Byzantine, or vote after an unnoticed loss of their disks.
     faulty_replicas: ReplicaSet,
     /// The epoch of the next block.
@@ -95,7 +96,25 @@ fn get_commit_rule(protocol: ProtocolKind) -> CommitRule {
 
 impl Choices {
     pub fn new(replica_count: usize) -> Self {
-        Self { replica_count, faulty_replicas: 0, open_epoch: 0, epochs: BTreeMap::new() }
+        let committees = [(0, (0..replica_count as ReplicaId).collect())].into();
+        Self { committees, faulty_replicas: 0, open_epoch: 0, epochs: BTreeMap::new() }
+    }
+
+    pub fn add_committee(&mut self, committee: &wulan_types::Committee) {
+        self.committees.insert(
+            committee.get_first_epoch(),
+            committee.seats.iter().map(|seat| seat.node).collect(),
+        );
+    }
+
+    fn get_nodes(&self, epoch: Epoch) -> &[ReplicaId] {
+        self.committees.range(..=epoch).next_back().expect("the genesis has a committee").1
+    }
+
+    /// Returns the member count of `epoch`, and those of its members that are faulty now.
+    fn get_fault_set(&self, epoch: Epoch) -> (usize, ReplicaSet) {
+        let nodes = self.get_nodes(epoch);
+        (nodes.len(), nodes.iter().fold(0, |set, node| set | 1 << node) & self.faulty_replicas)
     }
 
     pub fn mark_faulty(&mut self, replica: ReplicaId) {
@@ -151,8 +170,11 @@ impl Choices {
 
     /// Counts the votes in a HotStuff-2 certificate, whose collector may never have sent its own.
     pub fn add_certificate(&mut self, epoch: Epoch, certificate: &Certificate) -> CheckResult {
-        let voters =
-            certificate.signatures.iter().fold(0, |voters, (signer, _)| voters | 1 << signer);
+        let nodes = certificate
+            .signatures
+            .iter()
+            .filter_map(|&(signer, _)| self.get_nodes(epoch).get(usize::from(signer)));
+        let voters = nodes.fold(0, |voters, node| voters | 1 << node);
         self.add_voters(epoch, ProtocolKind::HotStuff2, certificate.ballot, false, voters)
     }
 
@@ -180,16 +202,17 @@ impl Choices {
         is_commit: bool,
         added: ReplicaSet,
     ) -> CheckResult {
+        let (replica_count, faulty_replicas) = self.get_fault_set(epoch);
         let (threshold, is_chained) = match get_commit_rule(protocol) {
-            CommitRule::Chained => (get_quorum(self.replica_count), true),
-            _ if is_commit => (get_quorum(self.replica_count), false),
-            CommitRule::DualPath => (self.replica_count, false),
+            CommitRule::Chained => (get_quorum(replica_count), true),
+            _ if is_commit => (get_quorum(replica_count), false),
+            CommitRule::DualPath => (replica_count, false),
             CommitRule::TwoRounds => return Ok(()),
         };
         let (votes, Ballot { view, slot, digest }) =
             (self.epochs.entry(epoch).or_default(), ballot);
         if epoch >= self.open_epoch {
-            votes.faulty_replicas |= self.faulty_replicas;
+            votes.faulty_replicas |= faulty_replicas;
         }
         let voters = votes.voters.entry((slot, view, is_commit, digest)).or_default();
         *voters |= added;
@@ -205,13 +228,13 @@ impl Choices {
     /// Checks that the first execution of a slot has the chosen cut.
     pub fn check_header(&mut self, header: &BlockHeader) -> CheckResult {
         self.epochs.retain(|&epoch, _| epoch.saturating_add(KEPT_EPOCH_COUNT) >= header.epoch);
+        let (replica_count, faulty_replicas) = self.get_fault_set(header.epoch);
         let votes = self.epochs.entry(header.epoch).or_default();
-        votes.faulty_replicas |= self.faulty_replicas;
+        votes.faulty_replicas |= faulty_replicas;
         self.open_epoch = header.epoch + Epoch::from(header.ends_epoch);
         // A replica counts its own vote before it sends it, so it may execute one vote early.
         let is_decisive = |(key, voters): (&(Slot, View, bool, Digest), &ReplicaSet)| {
-            (voters | votes.faulty_replicas).count_ones() as usize + 1
-                >= get_quorum(self.replica_count)
+            (voters | votes.faulty_replicas).count_ones() as usize + 1 >= get_quorum(replica_count)
                 && votes.find_committed_parent(&key.3).is_some()
         };
         let mut descendants = votes.voters.range((header.slot + 1, 0, false, Digest::default())..);

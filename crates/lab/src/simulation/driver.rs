@@ -34,11 +34,16 @@ pub(super) fn handle_process_event(
         ProcessEvent::Deliver { from, .. } if process.violators.is_suspended(now, from) => {
             return Ok(());
         }
-        ProcessEvent::Deliver { from, key_generation, message, .. } => {
+        ProcessEvent::Deliver { from, key_generation, committee_tag, message, .. } => {
             machine
                 .cpu
                 .charge_background(world.plan.hardware.count_packets(&message) * PACKET_COST);
-            Event::Peer { from, key_generation, message: Rc::unwrap_or_clone(message) }
+            Event::Peer {
+                from,
+                key_generation,
+                committee_tag,
+                message: Rc::unwrap_or_clone(message),
+            }
         }
         ProcessEvent::Submit { terminal, message } => match ClientMessage::decode(message) {
             Err(_) => return Ok(()),
@@ -64,7 +69,11 @@ pub(super) fn handle_process_event(
             let Some(result) = machine.disk.run_job(*job) else { return Ok(()) };
             Event::JobFinished(result)
         }
-        ProcessEvent::FinishVerification(work) => {
+        // The node drops the queued work of the previous committee.
+        ProcessEvent::FinishVerification(_, tag) if tag != process.roster.committee_tag => {
+            return Ok(());
+        }
+        ProcessEvent::FinishVerification(work, _) => {
             return finish_verification(world, index, *work);
         }
         ProcessEvent::Reconnect(peer) => {
@@ -151,8 +160,12 @@ fn perform_action(
         Action::Append(record) => append_record(world, index, record)?,
         Action::VerifyBatch(batch) => start_verification(world, index, MemberWork::Batch(batch)),
         Action::VerifyForward { from, requests } => {
+            let node = world.machines[index]
+                .process
+                .as_ref()
+                .map_or(from, |own| own.committee.get_node(from));
             world.counts.forward_count +=
-                usize::from(!world.machines[usize::from(from)].is_byzantine);
+                usize::from(!world.machines[usize::from(node)].is_byzantine);
             start_verification(world, index, MemberWork::Forward { from, requests });
         }
         Action::Reply { connection, message } => send_reply(world, index, connection, message)?,
@@ -188,7 +201,9 @@ fn perform_action(
             .process
             .iter_mut()
             .for_each(|own| own.committee = committee.clone()),
-        Action::SetRoster(_) => {}
+        Action::SetRoster(roster) => {
+            world.machines[index].process.iter_mut().for_each(|own| own.roster = roster.clone())
+        }
         Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
         Action::Run(job) => {
             let cpu = &mut world.machines[index].cpu;
@@ -211,13 +226,18 @@ fn start_verification(world: &mut World, index: MachineIndex, work: MemberWork) 
     let delay = cpu.charge_verification(world.queue.now, work.get_signature_count());
     let delay = delay.max(world.sample_duration(world.plan.noise.mean_verification_us))
         + world.links.sample_host_delay(world.queue.now, world.machines[index].id);
-    world.schedule_for_process(delay, index, ProcessEvent::FinishVerification(Box::new(work)));
+    world.schedule_for_process(
+        delay,
+        index,
+        ProcessEvent::FinishVerification(Box::new(work), world.get_committee_tag(index)),
+    );
 }
 
 /// Passes the result to the replica, and suspends the sender of an invalid signature.
 fn finish_verification(world: &mut World, index: MachineIndex, work: MemberWork) -> CheckResult {
     let Some(process) = &world.machines[index].process else { return Ok(()) };
-    let (committee, member, mut checks) = (&process.committee, work.get_member(), Vec::new());
+    let (committee, member, mut checks) =
+        (&process.committee, process.committee.get_node(work.get_member()), Vec::new());
     let is_valid = work.add_checks(committee, &mut checks) && committee.scheme.verify_all(&checks);
     if !is_valid
         && !world.plan.skips_suspension

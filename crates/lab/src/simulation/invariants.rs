@@ -9,15 +9,15 @@ use wulan_learner::Learner;
 use wulan_replica::PeerMessage;
 use wulan_types::{
     Batch, BatchId, Block, Committee, Control, Cut, Digest, EntryPosition, Epoch,
-    EpochConfiguration, Genesis, Height, KeyChange, Leadership, MemberChange, Micros, Outcome,
-    Record, Rejection, ReplicaId, Request, RequestId, Signable, Slot, View, Vote, VoteKind,
+    EpochConfiguration, Genesis, Height, KeyChange, Leadership, Micros, Outcome, Record, Rejection,
+    ReplicaId, Request, RequestId, Signable, Slot, View, Vote, VoteKind,
 };
 
 use super::acks::AckCheck;
 use super::check::require;
 use super::choices::{Choices, ReplicaSet};
 use super::storage::DiskModel;
-use super::unused_keys::UnusedKeys;
+use super::unused_keys::{UnusedKeys, list_replaced_keys};
 use super::wire::check_entry_encoding;
 
 /// Statements are forgotten this many epochs, or batches, after the signer's latest.
@@ -39,6 +39,16 @@ pub struct FirstProposal {
     pub leader: ReplicaId,
 }
 
+/// The correct replica that has sent a message.
+#[derive(Clone, Copy)]
+pub(super) struct Sender {
+    pub node: wulan_types::NodeId,
+    /// In the committee of its process.
+    pub index: ReplicaId,
+    /// The lanes of that committee start above this position.
+    pub first_position: u64,
+}
+
 pub(super) struct Invariants {
     /// With the key changes of `chain`.
     committee: Arc<Committee>,
@@ -47,7 +57,8 @@ pub(super) struct Invariants {
     pub executions: HashMap<RequestId, EntryPosition>,
     pub proposals: BTreeMap<(Epoch, Slot), FirstProposal>,
     pub choices: Choices,
-    pub acks: AckCheck,
+    /// One for each set of members, oldest first.
+    acks: Vec<AckCheck>,
     pub unused_keys: UnusedKeys,
     /// The changes of `chain`, each with its height.
     pub key_changes: Vec<(Height, KeyChange)>,
@@ -88,7 +99,7 @@ impl Invariants {
         Self {
             statements: committee.get_ids().map(|_| Statements::default()).collect(),
             suspected_at: vec![None; committee.get_size()],
-            acks: AckCheck::new(committee.get_size()),
+            acks: vec![AckCheck::new(&committee, Default::default())],
             choices: Choices::new(committee.get_size()),
             unused_keys: UnusedKeys::default(),
             key_changes: Vec::new(),
@@ -108,6 +119,19 @@ impl Invariants {
 
     pub fn get_committee(&self) -> &Arc<Committee> {
         &self.committee
+    }
+
+    pub fn get_min_member_count(&self) -> usize {
+        self.acks.iter().map(|check| check.nodes.len()).min().unwrap_or(0)
+    }
+
+    pub fn has_changed_seats(&self) -> bool {
+        self.acks.len() > 1
+    }
+
+    /// Returns the index in `acks` of the members whose lanes have `position`.
+    fn find_ack_check(&self, position: u64) -> usize {
+        self.acks.iter().rposition(|check| check.first_position < position).unwrap_or(0)
     }
 
     /// Returns the index of the keys of `member` after the first `change_count` changes.
@@ -154,13 +178,13 @@ impl Invariants {
     /// Counts `member` among the f faults until [`Self::mark_correct`].
     pub fn mark_faulty(&mut self, member: ReplicaId) {
         self.choices.mark_faulty(member);
-        self.acks.mark_faulty(member);
+        self.acks.iter_mut().for_each(|check| check.mark_faulty(member));
         self.allow_evidence(member);
     }
 
     pub fn mark_correct(&mut self, member: ReplicaId) {
         self.choices.mark_correct(member);
-        self.acks.mark_correct(member);
+        self.acks.iter_mut().for_each(|check| check.mark_correct(member));
     }
 
     pub fn allow_evidence(&mut self, member: ReplicaId) {
@@ -182,11 +206,12 @@ impl Invariants {
             );
             return Ok(known.clone());
         }
+        let (committee, index) = (self.committee.clone(), self.acks.len() - 1);
         self.check_successor(block)?;
         check_entry_encoding(block)?;
         self.choices.check_header(header)?;
-        self.unused_keys.check_block(block, self.committee.get_fault_bound())?;
-        self.acks.record_execution(&block.batches);
+        self.unused_keys.check_block(block, &committee)?;
+        self.acks[index].record_execution(&block.batches);
         for (index, entry) in (0..).zip(&block.entries).filter(|(_, entry)| entry.is_execution()) {
             let position = EntryPosition { height: header.height, index };
             let earlier = self.executions.insert(entry.id, position);
@@ -221,11 +246,16 @@ impl Invariants {
             must_end |= input.key_change.is_some()
                 || input.alarms.iter().any(|alarm| alarm.ends_epoch(protocol, input.last_proposer));
             if let Some(change) = &record.input.key_change {
-                self.committee = self.committee.create_successor(header, change).into();
+                let successor = self.committee.create_successor(header, change).into();
+                let previous = std::mem::replace(&mut self.committee, successor);
+                if change.changes_seats() {
+                    self.acks.push(AckCheck::new(&self.committee, self.acks[0].faulty_members));
+                    self.choices.add_committee(&self.committee);
+                }
                 self.key_changes.push((header.height, change.clone()));
                 let mut key_indexes = self.key_indexes[self.key_indexes.len() - 1].clone();
-                for MemberChange::Update { bank, lane_position, .. } in &change.members {
-                    key_indexes[usize::from(*bank)] += u32::from(*lane_position > 0);
+                for bank in list_replaced_keys(&previous, change) {
+                    key_indexes[usize::from(bank)] += 1;
                 }
                 self.key_indexes.push(key_indexes);
             }
@@ -249,7 +279,8 @@ impl Invariants {
         {
             self.valid_batches.insert(batch.id);
         }
-        self.acks.record_batch(batch, batch.is_partial());
+        let index = self.find_ack_check(batch.id.position);
+        self.acks[index].record_batch(batch, batch.is_partial());
     }
 
     /// Checks that an executed batch carries only valid signatures, and no proof against a correct
@@ -261,9 +292,11 @@ impl Invariants {
         );
         for control in &batch.controls {
             if let Control::Evidence(evidence) = control {
+                let nodes = &self.acks[self.find_ack_check(batch.id.position)].nodes;
+                let violator = nodes.get(usize::from(evidence.get_violator()));
                 require!(
                     !evidence.verify_conflict(&self.committee)
-                        || self.has_been_faulty(evidence.get_violator()),
+                        || violator.is_none_or(|&node| self.has_been_faulty(node)),
                     "executed evidence against a correct member: {evidence:?}"
                 );
             }
@@ -324,7 +357,7 @@ impl Invariants {
     /// Checks a message of a correct replica.
     pub fn check_message(
         &mut self,
-        sender: ReplicaId,
+        Sender { node, index: sender, first_position }: Sender,
         disk: &DiskModel,
         message: &PeerMessage,
     ) -> Result<(), String> {
@@ -334,14 +367,14 @@ impl Invariants {
             {
                 wulan_types::mark_coverage("repaired_member_relays_faulty_batch", true);
                 // The sender knows this batch, so it must not sign another one for the position.
-                let batches = &mut self.statements[usize::from(sender)].batches;
+                let batches = &mut self.statements[usize::from(node)].batches;
                 batches.entry(batch.id.position).or_insert(batch.id.digest);
                 Ok(())
             }
             PeerMessage::Batch(batch) if batch.id.lane == sender => {
                 let is_batch =
                     |record: &Record| matches!(record, Record::Batch(own) if own.id == batch.id);
-                let batches = &mut self.statements[usize::from(sender)].batches;
+                let batches = &mut self.statements[usize::from(node)].batches;
                 let is_first = !batches.contains_key(&batch.id.position);
                 // A member that lost its disk fetches its committed batches, and may pass them on.
                 let is_executed =
@@ -369,7 +402,8 @@ impl Invariants {
                 Ok(())
             }
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, tags, .. }) => {
-                self.acks.check_message(sender, disk, acks, tags)
+                let index = self.find_ack_check(first_position + 1);
+                self.acks[index].check_message(node, disk, acks, tags)
             }
             PeerMessage::SnapshotSignature(signature) => {
                 let height = signature.height;
@@ -416,7 +450,7 @@ impl Invariants {
                     _ => &[],
                 };
                 let mut own_votes = votes.iter().filter(|vote| vote.signer == sender);
-                own_votes.try_for_each(|vote| self.check_vote(sender, &vote.value))
+                own_votes.try_for_each(|vote| self.check_vote(node, &vote.value))
             }
             _ => Ok(()),
         }
@@ -440,7 +474,9 @@ impl Invariants {
             return Ok(());
         }
         if let Some(cut) = self.choices.find_voted_cut(vote) {
-            self.acks.record_vote(signer, cut);
+            let position = cut.tips.iter().map(|tip| tip.position).max().unwrap_or(0);
+            let index = self.find_ack_check(position);
+            self.acks[index].record_vote(signer, cut);
         }
         self.choices.add_vote(signer, vote, configuration.protocol)
     }
@@ -465,8 +501,15 @@ mod tests {
             let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
             invariants.record_faulty_message(2, &stolen);
             invariants.record_faulty_message(1, &second);
-            let results = messages
-                .map(|message| invariants.check_message(2, &DiskModel::default(), message).is_ok());
+            let results = messages.map(|message| {
+                invariants
+                    .check_message(
+                        Sender { node: 2, index: 2, first_position: 0 },
+                        &DiskModel::default(),
+                        message,
+                    )
+                    .is_ok()
+            });
             assert_eq!(results, [true, true, false]);
         }
     }

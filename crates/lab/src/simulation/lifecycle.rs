@@ -120,6 +120,7 @@ impl World<'_> {
             reached_at: vec![0; replica_count],
             violators: Violators::new(replica_count),
             committee: history.get_committee().clone(),
+            roster: wulan_replica::Roster::new(machine.id, &history, None).into(),
             deferred_events: Vec::new(),
             connections: Default::default(),
             port_monitor: super::client_port::create_monitor(self.plan),

@@ -25,6 +25,7 @@ pub(super) struct Process {
     pub synced_count: u64,
     pub is_syncing: bool,
     pub background_work_at: Micros,
+    /// By node.
     pub links: Vec<LinkMeasurement>,
     /// When each peer was last reachable.
     pub reached_at: Vec<Micros>,
@@ -32,6 +33,7 @@ pub(super) struct Process {
     pub violators: Violators,
     /// Verifies batches.
     pub committee: Arc<wulan_types::Committee>,
+    pub roster: Arc<wulan_replica::Roster>,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
     pub connections: BTreeMap<TerminalIndex, super::client_port::Connection>,
@@ -116,6 +118,11 @@ pub(super) struct Machine {
 impl Machine {
     pub fn begin_repair(&mut self) {
         self.repair = Some(Repair::default());
+    }
+
+    /// Returns the index of the machine in the committee of its process.
+    pub fn find_member_index(&self) -> Option<ReplicaId> {
+        self.process.as_ref()?.roster.find_member(self.id)
     }
 
     /// Returns whether its statements may conflict.

@@ -1,4 +1,4 @@
-//! Plays the operators who change keys and addresses, in any way that the runbooks allow.
+//! Plays the operators who change members, keys and addresses, in any way that the runbooks allow.
 
 use std::sync::Arc;
 
@@ -62,9 +62,23 @@ impl Change {
         let (keys, PlannedChange { bank, kind, .. }) = (&world.keys, self.planned);
         let create_admin = |bank| keys.create_signer("admin", bank, world.get_key_index(bank));
         let (cluster_id, created_at) = (&keys.committee.cluster_id, UNIX_START + world.queue.now);
-        let admins = keys.committee.get_ids().map(create_admin);
+        let admins = keys.committee.seats.iter().map(|seat| create_admin(seat.bank.0));
         let operation = if kind == ChangeKind::Addresses {
             Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
+        } else if !kind.replaces_keys() {
+            let action = match kind {
+                ChangeKind::Removal => {
+                    ConsortiumAction::RemoveMember { bank: BankId(bank), min_member_count: 4 }
+                }
+                _ => ConsortiumAction::SetMember { bank: BankId(bank), node: bank },
+            };
+            let proposal = ConsortiumProposal {
+                created_at: Some(created_at),
+                action,
+                nonce: 0,
+                expires_at: Micros::MAX,
+            };
+            keys.approve_proposal(proposal, admins)
         } else if let Some(bank) = self.blocking_member {
             let action = ConsortiumAction::SetSuspended { bank: BankId(bank), is_suspended: true };
             keys.approve_proposal(
@@ -116,7 +130,7 @@ impl Operator {
         let changes = self
             .changes
             .iter()
-            .filter(|change| change.is_running() && change.planned.kind != ChangeKind::Addresses);
+            .filter(|change| change.is_running() && change.planned.kind.replaces_keys());
         changes.map(|change| change.planned.bank).collect()
     }
 
@@ -151,14 +165,23 @@ impl Operator {
     fn match_executed_changes(&mut self, world: &World) -> CheckResult {
         for (_, executed) in &world.invariants.key_changes[self.matched_count..] {
             self.matched_count += 1;
-            for MemberChange::Update { bank, identity, .. } in &executed.members {
+            for member in &executed.members {
+                let bank = member.get_bank();
                 let requested = self.changes.iter_mut().find(|change| {
                     let signer = world.keys.create_signer("signing", bank.0, change.key_index);
                     matches!(change.state, ChangeState::Submitted { .. })
                         && change.planned.bank == bank.0
-                        && identity.signing_key == signer.get_public_key()
-                        && (change.planned.kind != ChangeKind::Addresses
-                            || identity.addresses == change.create_addresses())
+                        && member
+                            .get_identity()
+                            .is_none_or(|identity| identity.signing_key == signer.get_public_key())
+                        && match (member, change.planned.kind) {
+                            (MemberChange::Update { identity, .. }, ChangeKind::Addresses) => {
+                                identity.addresses == change.create_addresses()
+                            }
+                            (MemberChange::Update { .. }, kind) => kind.replaces_keys(),
+                            (MemberChange::Admit { .. }, kind) => kind == ChangeKind::Admission,
+                            (MemberChange::Remove { .. }, kind) => kind == ChangeKind::Removal,
+                        }
                 });
                 let change = requested.ok_or_else(|| format!("executed unplanned {executed:?}"))?;
                 change.state = ChangeState::Executed { number: self.matched_count };
@@ -179,7 +202,7 @@ impl Operator {
             return None;
         }
         let (change, old_index) = (&mut self.changes[index], world.get_key_index(bank));
-        change.key_index = old_index + u32::from(kind != ChangeKind::Addresses);
+        change.key_index = old_index + u32::from(kind.replaces_keys());
         change.state =
             ChangeState::Submitted { request: change.sign_request(world), resubmit_at: now };
         world.trace_event(bank.into(), format_args!("starts a change: {kind:?}"));
@@ -229,6 +252,7 @@ impl Operator {
         let candidates = (first_index..first_index + replica_count).map(|own| own % replica_count);
         self.entry_index = candidates.min_by_key(|&candidate| {
             world.machines[candidate].get_status(now).is_none_or(|status| !status.is_ready)
+                || world.machines[candidate].find_member_index().is_none()
         });
         let event = ProcessEvent::Submit { terminal: TerminalIndex::MAX, message };
         world.schedule_for_process(0, self.entry_index.unwrap_or(0), event);
@@ -344,8 +368,33 @@ pub(super) fn apply_key_history(
     for change in history.get_changes().iter().map(|certified| &certified.change) {
         require!(executed.next() == Some(change), "adopted {change:?}, which no block executed");
     }
+    if !world.machines[index].is_byzantine && history.get_change_count() > 0 {
+        check_acceptance(world, history.get_committee())?;
+    }
     world.machines[index].known_change_count = history.get_changes().len();
     world.machines[index].disk.key_history = Some(history);
     world.reconnect_machine(index);
+    Ok(())
+}
+
+/// Checks that enough members of `committee` can serve its change, so that it needs no other node.
+fn check_acceptance(world: &World, committee: &wulan_types::Committee) -> CheckResult {
+    let (height, change) = &world.invariants.key_changes[committee.get_change_count() as usize - 1];
+    let kept_seats = committee.seats.iter().filter(|seat| {
+        let machine = &world.machines[usize::from(seat.node)];
+        machine.disk.model.has_durable_certificate(*height)
+            || machine.has_lost_disk
+            || world.invariants.has_been_faulty(seat.node)
+    });
+    let updates =
+        change.members.iter().filter(|member| matches!(member, MemberChange::Update { .. }));
+    let expected = wulan_types::get_quorum(committee.get_size())
+        .saturating_sub(updates.count())
+        .max(committee.get_fault_bound() + 1);
+    let count = kept_seats.count();
+    require!(
+        count >= expected,
+        "entered the committee of {change:?}, which {count} of its members have stored, expected {expected}"
+    );
     Ok(())
 }

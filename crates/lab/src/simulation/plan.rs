@@ -60,7 +60,7 @@ pub struct Plan {
     /// A process of such a replica that starts within its interval supports the next rules version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next_rules: Vec<(ReplicaId, std::ops::Range<Micros>)>,
-    /// Changes of keys and addresses, in order.
+    /// Changes of members, keys and addresses, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<PlannedChange>,
     #[serde(default)]
@@ -103,6 +103,16 @@ pub enum ChangeKind {
     /// Replaces all keys of one of the f faulty members. Its replica restarts with them at once,
     /// and is correct from then on. A thief uses the old keys wherever a link accepts them.
     Theft,
+    /// Makes the bank's member an observer. No plan has it together with twins or an adversary.
+    Removal,
+    /// Makes that observer a member again.
+    Admission,
+}
+
+impl ChangeKind {
+    pub(super) fn replaces_keys(self) -> bool {
+        matches!(self, Self::Rotation | Self::Theft)
+    }
 }
 
 /// The random imperfections of the machines. The last three end with the last phase.
@@ -212,6 +222,8 @@ pub enum Traffic {
     HeaderSignatures,
     /// Blocks, batches and snapshots for a replica that is behind.
     CatchUp,
+    /// What lets a node enter the next committee.
+    Acceptances,
 }
 
 impl Traffic {
@@ -222,15 +234,14 @@ impl Traffic {
             | (Self::Consensus, PeerMessage::Consensus { .. })
             | (Self::Batches, PeerMessage::Batch(_))
             | (Self::Acks, PeerMessage::Mempool(_))
-            | (
-                Self::CatchUp,
-                PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_),
-            )
+            | (Self::CatchUp, PeerMessage::TransferResponse { .. })
+            | (Self::Acceptances, PeerMessage::Acceptance(_) | PeerMessage::KeyChanges(_))
             | (
                 Self::HeaderSignatures,
                 PeerMessage::HeaderSignature(_)
                 | PeerMessage::EarlyReceipt(wulan_replica::EarlyReceiptMessage::Signature(_)),
             ) => true,
+
             (_, PeerMessage::Consensus { message, .. }) => match message {
                 Message::Proposal(_) | Message::Block(_) | Message::Round(_) => {
                     self == Self::Proposals

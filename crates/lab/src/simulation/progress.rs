@@ -81,8 +81,9 @@ impl Progress {
                 let probes = &terminals.records[*first_record_index..];
                 let has_advanced = |status: &ReplicaStatus| {
                     let has_lane_advanced = |owner: &ReplicaStatus| {
-                        let lane = usize::from(owner.node_id);
-                        status.members[lane].lane_position > lane_positions[lane]
+                        find_lane_position(status, owner.node_id).is_none_or(|position| {
+                            position > lane_positions[usize::from(owner.node_id)]
+                        })
                     };
                     status.epoch >= epoch + 2 && statuses.iter().all(has_lane_advanced)
                 };
@@ -108,9 +109,7 @@ impl Progress {
                     wulan_types::mark_coverage("idle_run_waits_for_exported_block", is_idle);
                 } else if is_idle {
                     // Epochs pass only under load.
-                    statuses
-                        .iter()
-                        .try_for_each(|status| terminals.submit_probe(world, status.node_id))?;
+                    submit_probes(world, terminals, &statuses)?;
                 }
             }
             _ => {}
@@ -224,13 +223,13 @@ fn start_probing(
     terminals: &mut Terminals,
     statuses: &[ReplicaStatus],
 ) -> CheckResult {
-    let get_position = |lane: usize| {
-        statuses.iter().map(|status| status.members[lane].lane_position).max().unwrap_or(0)
+    let get_position = |node| {
+        statuses.iter().filter_map(|status| find_lane_position(status, node)).max().unwrap_or(0)
     };
     let records = &terminals.records;
     world.stage = Stage::Probing {
         epoch: statuses.iter().map(|status| status.epoch).max().unwrap_or(0),
-        lane_positions: (0..world.plan.scenario.replicas).map(get_position).collect(),
+        lane_positions: world.list_nodes().map(get_position).collect(),
         first_record_index: records.len(),
         history_heights: (statuses
             .iter()
@@ -244,7 +243,21 @@ fn start_probing(
         .take(MAX_LOOKUP_COUNT)
         .collect();
     lookups.into_iter().try_for_each(|index| terminals.submit_lookup(world, index))?;
-    statuses.iter().try_for_each(|status| terminals.submit_probe(world, status.node_id))
+    submit_probes(world, terminals, statuses)
+}
+
+fn find_lane_position(status: &ReplicaStatus, node: ReplicaId) -> Option<u64> {
+    status.members.iter().find(|member| member.node_id == node).map(|member| member.lane_position)
+}
+
+fn submit_probes(
+    world: &mut World,
+    terminals: &mut Terminals,
+    statuses: &[ReplicaStatus],
+) -> CheckResult {
+    let mut members =
+        statuses.iter().filter(|status| find_lane_position(status, status.node_id).is_some());
+    members.try_for_each(|status| terminals.submit_probe(world, status.node_id))
 }
 
 fn check_absences(world: &World, terminals: &Terminals) -> CheckResult {

@@ -22,6 +22,7 @@ pub(super) enum ProcessEvent {
     Deliver {
         from: ReplicaId,
         key_generation: wulan_types::KeyGeneration,
+        committee_tag: wulan_replica::CommitteeTag,
         message: Rc<PeerMessage>,
         /// When the message leaves the egress queue of `from`.
         departs_at: Micros,
@@ -36,7 +37,7 @@ pub(super) enum ProcessEvent {
         record_count: u64,
     },
     FinishJob(Box<Job>),
-    FinishVerification(Box<MemberWork>),
+    FinishVerification(Box<MemberWork>, wulan_replica::CommitteeTag),
     /// The suspension of this peer ends.
     Reconnect(ReplicaId),
     Measure,

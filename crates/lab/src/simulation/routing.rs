@@ -4,11 +4,12 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use wulan_replica::PeerMessage;
-use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
+use wulan_types::{ClientMessage, Micros, NO_REPLICA, Recipients, ReplicaId, SECOND, encode};
 
 use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
 use super::check::CheckResult;
+use super::invariants::Sender;
 use super::links::MessageDelay;
 use super::plan::Plan;
 use super::queue::{MachineIndex, ProcessEvent, UNIX_START, WorldEvent};
@@ -51,9 +52,17 @@ impl<'a> Router<'a> {
         to: &Recipients,
         message: PeerMessage,
     ) -> CheckResult {
+        let Some(process) = &world.machines[index].process else { return Ok(()) };
+        let (roster, first_position) =
+            (process.roster.clone(), process.committee.get_first_lane_position());
         let from = world.machines[index].id;
+        let sender = Sender {
+            node: from,
+            index: roster.find_member(from).unwrap_or(NO_REPLICA),
+            first_position,
+        };
         if world.machines[index].is_faulty() {
-            world.invariants.record_faulty_message(from, &message);
+            world.invariants.record_faulty_message(sender.index, &message);
         }
         let Some(message) = self.filter_message(world, from, message) else {
             return Ok(());
@@ -70,19 +79,19 @@ impl<'a> Router<'a> {
             world.invariants.mark_faulty(from);
         }
         if machine.has_state_loss
-            && matches!(&message, PeerMessage::Batch(batch) if batch.id.lane == from)
+            && matches!(&message, PeerMessage::Batch(batch) if batch.id.lane == sender.index)
         {
             world.invariants.allow_evidence(from);
         }
         let is_faulty = machine.is_faulty();
         if !is_faulty {
-            world.invariants.record_suspicions(world.queue.now, from, &message);
+            world.invariants.record_suspicions(world.queue.now, sender.index, &message);
         }
         // A rejoining replica acks what it has verified and synced, and its peers count those acks.
         let is_ack = matches!(message, PeerMessage::Mempool(wulan_mempool::Message::Acks { .. }));
         wulan_types::mark_coverage("rejoining_member_acks", is_ack && machine.has_state_loss);
         if !is_faulty || (is_ack && !machine.is_byzantine) {
-            world.invariants.check_message(from, &machine.disk.model, &message)?;
+            world.invariants.check_message(sender, &machine.disk.model, &message)?;
         }
         if machine.isolation_count > 0 {
             return Ok(());
@@ -94,18 +103,9 @@ impl<'a> Router<'a> {
         else {
             return Ok(());
         };
-        let ids = world.keys.committee.get_ids();
-        let mut send_copy = |peer| {
-            if peer != from && ids.contains(&peer) {
-                self.route_message(world, index, peer, &message);
-            }
-        };
-        match to {
-            Recipients::AllPeers => ids.clone().for_each(&mut send_copy),
-            Recipients::One(peer) => send_copy(*peer),
-            Recipients::Many(peers) | Recipients::Nodes(peers) => {
-                peers.iter().copied().for_each(send_copy)
-            }
+        let nodes = world.list_nodes();
+        for peer in roster.list_nodes(to).into_iter().filter(|peer| nodes.contains(peer)) {
+            self.route_message(world, index, peer, &message);
         }
         Ok(())
     }
@@ -118,9 +118,10 @@ impl<'a> Router<'a> {
         to: ReplicaId,
         message: &Rc<PeerMessage>,
     ) {
+        let tag = world.get_committee_tag(index);
         let Some(script) = self.script.as_mut().filter(|_| !matches!(world.stage, Stage::Startup))
         else {
-            return self.transmit_message(world, index, to, message, 0);
+            return self.transmit_message(world, index, to, (message, tag), 0);
         };
         let mut transit = Transit {
             time: world.queue.now - world.started_at,
@@ -131,6 +132,7 @@ impl<'a> Router<'a> {
             delay: Some(0),
             injections: Vec::new(),
             keys: &world.keys,
+            find_change: &|| world.find_certified_change(),
             get_status: &|id| world.machines[usize::from(id)].get_status(world.queue.now),
         };
         script(&mut transit);
@@ -138,14 +140,27 @@ impl<'a> Router<'a> {
         if let Some(delay) = delay
             && let Some(message) = self.transcoder.transcode_forgery(message)
         {
-            self.transmit_message(world, index, to, &message, delay);
+            self.transmit_message(world, index, to, (&message, tag), delay);
         }
         for (from, to, message) in injections {
             // The script may have signed for this member.
             world.invariants.allow_evidence(from);
             let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
-            self.transmit_message(world, from.into(), to, &message, 0);
+            self.inject_message(world, from, to, &message, 0);
         }
+    }
+
+    /// Transmits a forgery, which has the committee tag that `peer` accepts.
+    fn inject_message(
+        &mut self,
+        world: &mut World,
+        from: ReplicaId,
+        peer: ReplicaId,
+        message: &Rc<PeerMessage>,
+        delay: Micros,
+    ) {
+        let tag = world.get_committee_tag(peer.into());
+        self.transmit_message(world, from.into(), peer, (message, tag), delay);
     }
 
     /// Puts `message` on a link, where it takes `extra_delay` longer.
@@ -154,7 +169,7 @@ impl<'a> Router<'a> {
         world: &mut World,
         index: MachineIndex,
         peer: ReplicaId,
-        message: &Rc<PeerMessage>,
+        (message, committee_tag): (&Rc<PeerMessage>, wulan_replica::CommitteeTag),
         extra_delay: Micros,
     ) {
         let (from, noise) = (world.machines[index].id, &world.plan.noise);
@@ -191,6 +206,7 @@ impl<'a> Router<'a> {
                 ProcessEvent::Deliver {
                     from,
                     key_generation,
+                    committee_tag,
                     message: message.clone(),
                     departs_at,
                 },
@@ -235,9 +251,10 @@ impl<'a> Router<'a> {
             world.invariants.record_faulty_message(from, &message);
             world.invariants.observe_message(world.queue.now, &message);
             let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
-            let ids = world.keys.committee.get_ids();
-            for peer in ids.filter(|&peer| peer != from && to.is_none_or(|to| to == peer)) {
-                self.transmit_message(world, from.into(), peer, &message, delay);
+            for peer in
+                world.list_nodes().filter(|&peer| peer != from && to.is_none_or(|to| to == peer))
+            {
+                self.inject_message(world, from, peer, &message, delay);
             }
         }
         Some(result)

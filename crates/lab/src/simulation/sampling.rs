@@ -183,6 +183,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         twins,
     };
     sampler.add_storage(&mut plan);
+    sampler.add_seat_changes(&mut plan);
     if sampler.has_clock_jump {
         start_with_wrong_clocks(&mut plan);
     }

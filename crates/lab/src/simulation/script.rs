@@ -23,6 +23,8 @@ pub struct Transit<'a> {
     pub keys: &'a TestCluster,
     /// Returns the status of a running replica.
     pub get_status: &'a dyn Fn(ReplicaId) -> Option<ReplicaStatus>,
+    /// Returns the chain's latest change, once any replica has certified it.
+    pub find_change: &'a dyn Fn() -> Option<wulan_types::CertifiedChange>,
 }
 
 impl Transit<'_> {

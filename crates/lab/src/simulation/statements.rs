@@ -21,8 +21,12 @@ pub(super) fn sample_close(world: &mut World) -> Option<Request> {
     let proposal =
         ConsortiumProposal { created_at: None, action, nonce: now, expires_at: Micros::MAX };
     let digest = proposal.compute_digest(&keys.committee.cluster_id);
-    let admins: Vec<_> =
-        keys.committee.get_ids().map(|bank| keys.create_signer("admin", bank, 0)).collect();
+    let admins: Vec<_> = keys
+        .committee
+        .seats
+        .iter()
+        .map(|seat| keys.create_signer("admin", seat.bank.0, 0))
+        .collect();
     let approvals = (admins.iter()).map(|admin| Approval {
         key: admin.get_public_key(),
         signature: admin.sign_digest(&digest),

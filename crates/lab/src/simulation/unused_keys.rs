@@ -4,10 +4,17 @@
 use std::collections::BTreeMap;
 
 use wulan_types::{
-    Block, ConsortiumAction, MemberChange, Operation, Outcome, Rejection, ReplicaId,
+    Block, Committee, ConsortiumAction, KeyChange, MemberChange, Operation, Outcome, Rejection,
+    ReplicaId,
 };
 
 use super::check::{CheckResult, require};
+
+/// Lists the banks to which `change` gives another signing key than they have in `committee`.
+pub(super) fn list_replaced_keys(committee: &Committee, change: &KeyChange) -> Vec<ReplicaId> {
+    let is_replacement = |member: &&MemberChange| matches!(member, MemberChange::Update { identity, .. } if !committee.keys.contains(&identity.signing_key));
+    change.members.iter().filter(is_replacement).map(|member| member.get_bank().0).collect()
+}
 
 #[derive(Default)]
 pub(super) struct UnusedKeys {
@@ -26,9 +33,13 @@ impl UnusedKeys {
         self.lane_positions.keys().copied().filter(|&id| !is_exempt(id)).collect()
     }
 
-    pub fn check_block(&mut self, block: &Block, fault_bound: usize) -> CheckResult {
+    pub fn check_block(&mut self, block: &Block, committee: &Committee) -> CheckResult {
+        let fault_bound = committee.get_fault_bound();
         self.lane_positions.retain(|&bank, &mut position| {
-            !block.batches.iter().any(|id| id.lane == bank && id.position > position)
+            !block
+                .batches
+                .iter()
+                .any(|id| committee.get_bank(id.lane).0 == bank && id.position > position)
         });
         for entry in &block.entries {
             let Operation::Consortium(request) = &entry.operation else { continue };
@@ -68,9 +79,11 @@ impl UnusedKeys {
             }
         }
         if let Some(change) = block.decision.get_key_change() {
-            for &MemberChange::Update { bank, lane_position, .. } in &change.members {
-                self.lane_positions.extend((lane_position > 0).then_some((bank.0, lane_position)));
-            }
+            self.lane_positions.extend(
+                list_replaced_keys(committee, change)
+                    .into_iter()
+                    .map(|bank| (bank, change.get_lane_position())),
+            );
         }
         Ok(())
     }

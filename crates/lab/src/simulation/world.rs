@@ -141,6 +141,21 @@ impl<'a> World<'a> {
         }
     }
 
+    /// Lists the genesis members. The number of each is also that of its bank and of its node.
+    pub fn list_nodes(&self) -> std::ops::Range<ReplicaId> {
+        0..self.plan.scenario.replicas as ReplicaId
+    }
+
+    /// Returns the chain's latest change, once any replica has certified it.
+    pub fn find_certified_change(&self) -> Option<wulan_types::CertifiedChange> {
+        let stored = self.certified_blocks.get(&self.invariants.key_changes.last()?.0)?;
+        wulan_types::CertifiedChange::from_block(&stored.block, &stored.certificate)
+    }
+
+    pub fn get_committee_tag(&self, machine: MachineIndex) -> wulan_replica::CommitteeTag {
+        self.machines[machine].process.as_ref().map_or(0, |process| process.roster.committee_tag)
+    }
+
     /// Exempts `member` from what the invariants demand of a correct replica.
     pub fn mark_byzantine(&mut self, member: ReplicaId) {
         self.machines[usize::from(member)].is_byzantine = true;
@@ -240,7 +255,7 @@ impl<'a> World<'a> {
 
     /// Reports new links between `index` and all its reachable peers.
     pub fn reconnect_machine(&mut self, index: MachineIndex) {
-        self.keys.committee.get_ids().for_each(|peer| self.reconnect_link(index, peer));
+        self.list_nodes().for_each(|peer| self.reconnect_link(index, peer));
     }
 
     /// Reports a new link to both its ends, after a handshake.
@@ -274,7 +289,8 @@ impl<'a> World<'a> {
 
     pub fn measure_environment(&mut self, index: MachineIndex) {
         let (now, id) = (self.queue.now, self.machines[index].id);
-        let is_reachable: Vec<_> = (self.keys.committee.get_ids())
+        let is_reachable: Vec<_> = self
+            .list_nodes()
             .map(|peer| peer == id || self.find_reachable_peer(index, peer).is_some())
             .collect();
         let machine = &mut self.machines[index];
@@ -302,7 +318,12 @@ impl<'a> World<'a> {
         let statistics = store.get_statistics();
         let attests_falsely = machine.is_byzantine && self.plan.storage.has_false_attestations;
         let environment = Environment {
-            links: process.links.clone(),
+            links: process
+                .roster
+                .member_nodes
+                .iter()
+                .map(|&node| process.links[usize::from(node)])
+                .collect(),
             cpu_permille,
             thread_load: None,
             egress_permille,
@@ -330,7 +351,8 @@ impl<'a> World<'a> {
         let mut counts = BTreeMap::<ReplicaId, usize>::new();
         for status in self.machines.iter().filter_map(|machine| machine.get_status(self.queue.now))
         {
-            *counts.entry(status.leader).or_default() += 1;
+            let leader = status.members.get(usize::from(status.leader));
+            *counts.entry(leader.map_or(0, |member| member.node_id)).or_default() += 1;
         }
         counts.into_iter().max_by_key(|&(_, count)| count).map_or(0, |(leader, _)| leader)
     }

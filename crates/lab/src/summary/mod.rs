@@ -37,6 +37,8 @@ pub struct Summary {
     pub faults: Vec<FaultRecord>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub days: Vec<crate::records::DayRecord>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub committees: Vec<crate::records::CommitteeRecord>,
     pub epochs: Vec<EpochSummary>,
     pub seconds: Vec<SecondSummary>,
     #[serde(default)]
@@ -127,9 +129,10 @@ impl Summary {
             .collect();
         let mut statistics = LoadStatistics::default();
         let (mut witnesses, mut usage, mut faults) = (Vec::new(), Vec::new(), Vec::new());
-        let mut days = Vec::new();
+        let (mut days, mut committees) = (Vec::new(), Vec::new());
         for host in hosts {
             days.extend(host.observations.days);
+            committees.extend(host.observations.committees);
             statistics.merge_statistics(&host.statistics);
             witnesses.push(host.witness);
             usage.extend(host.observations.usage);
@@ -164,6 +167,7 @@ impl Summary {
             phases: phase::summarize_phases(&run.scenario, &statistics, &usage, &faults, &epochs),
             faults,
             days,
+            committees,
             epochs,
             seconds: list_seconds(&statistics),
         };

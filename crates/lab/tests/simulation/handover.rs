@@ -6,7 +6,8 @@ use wulan_lab::scenario::FaultKind;
 use wulan_lab::simulation::{
     ChangeKind, NEVER, Plan, PlannedChange, Traffic, Transit, run_scripted_plan,
 };
-use wulan_replica::{EarlyReceiptMessage, PeerMessage, TransferResponse};
+use wulan_replica::{ChangeOffer, EarlyReceiptMessage, PeerMessage, TransferResponse};
+
 use wulan_types::*;
 
 use crate::support::*;
@@ -34,19 +35,27 @@ struct MinorityRotation {
     plan: Plan,
     /// The f members that commit the change's block, serve no block, and crash at `CRASH_TIME`.
     faulty_members: Vec<ReplicaId>,
+    /// The correct members that get all messages, as the faulty ones do.
+    acceptors: Vec<ReplicaId>,
     /// The header of the change's block in a run without faults.
     header: BlockHeader,
 }
 
 impl MinorityRotation {
-    /// `restart` tells what happens to the outgoing member's disk in `RESTART_INTERVAL`.
-    fn new(mut plan: Plan, restart: FaultKind) -> Self {
+    /// The outgoing member restarts in `RESTART_INTERVAL`, and again once its new keys are confirmed.
+    fn new(mut plan: Plan, replaces_disk: bool) -> Self {
         let header = find_change_header(&plan);
         let faulty_members = Vec::from_iter((3..).take(get_fault_bound(plan.scenario.replicas)));
         let crash = create_fault(FaultKind::Crash, &faulty_members);
         add_disruption(&mut plan, CRASH_TIME..NEVER, crash);
-        add_disruption(&mut plan, RESTART_INTERVAL, create_fault(restart, &[OUTGOING_MEMBER]));
-        Self { plan, faulty_members, header }
+        add_disruption(
+            &mut plan,
+            RESTART_INTERVAL,
+            create_fault(FaultKind::Crash, &[OUTGOING_MEMBER]),
+        );
+        mark_byzantine(&mut plan, &faulty_members);
+        plan.operator.replaces_disks = replaces_disk;
+        Self { plan, faulty_members, acceptors: Vec::new(), header }
     }
 
     /// Lets only the minority commit the last `block_count` blocks before the change, and only the
@@ -54,98 +63,105 @@ impl MinorityRotation {
     fn exclude_majority(&self, transit: &mut Transit, block_count: u64) {
         let BlockHeader { epoch: last_epoch, slot, height, .. } = self.header;
         let is_faulty = |member| self.faulty_members.contains(&member);
+        let is_included = is_faulty(transit.to) || self.acceptors.contains(&transit.to);
         let is_dropped = match &transit.message {
             PeerMessage::Consensus { epoch, .. } if *epoch == last_epoch => {
                 let vote = get_vote(&transit.message);
                 Traffic::Votes(VoteKind::Commit).contains_message(&transit.message)
                     && vote.is_none_or(|(vote, _)| vote.slot + block_count > slot)
-                    && !is_faulty(transit.to)
+                    && !is_included
                     && transit.to != OUTGOING_MEMBER
             }
             PeerMessage::HeaderSignature(signature) => {
-                signature.height + block_count > height && !is_faulty(transit.to)
+                signature.height + block_count > height && !is_included
             }
             PeerMessage::EarlyReceipt(EarlyReceiptMessage::Signature(signature)) => {
-                signature.height + block_count > height && !is_faulty(transit.to)
+                signature.height + block_count > height && !is_included
             }
-            PeerMessage::TransferResponse { .. } | PeerMessage::HandoverBlocks(_) => {
-                is_faulty(transit.from)
-            }
+            PeerMessage::TransferResponse { .. } => !is_included,
             _ => false,
         };
         transit.drop_if(is_dropped);
     }
 
-    /// The faulty members pass on the proof, which closes the links of the outgoing member.
-    fn run_with_proof(&self) {
+    /// The faulty members pass on the certified change with their acceptances. Returns the correct
+    /// members that enter the next committee while the others lack `block_count` blocks.
+    fn run_with_proof(&self, block_count: u64) -> ReplicaSet {
         let (mut is_proof_sent, mut informed_members) = (false, ReplicaSet::default());
         let outcome = run_scripted_plan(&self.plan, |transit| {
-            if transit.time >= RESTART_INTERVAL.start {
+            if transit.time >= CRASH_TIME {
                 return;
             }
-            self.exclude_majority(transit, 1);
-            transit.drop_if(is_proof_sent && transit.from == OUTGOING_MEMBER);
-            match &transit.message {
-                PeerMessage::KeyChanges(_) => is_proof_sent = true,
-                PeerMessage::Progress(progress) if progress.key_change_count > 0 => {
-                    informed_members.insert(transit.from);
-                }
-                _ => {}
+            self.exclude_majority(transit, block_count);
+            if matches!(&transit.message, PeerMessage::Progress(progress) if progress.key_change_count > 0)
+            {
+                informed_members.insert(transit.from);
+            }
+            if let Some(change) = (transit.find_change)().filter(|_| !is_proof_sent) {
+                is_proof_sent = true;
+                let keys = transit.keys;
+                let digest = Acceptance(&change.certificate.header)
+                    .compute_digest(&keys.committee.cluster_id);
+                let sign_as = |&id| (id, keys.create_signer("signing", id, 0).sign_digest(&digest));
+                let acceptances = self.faulty_members.iter().map(sign_as).collect();
+                let certificate = Some(change.certificate.clone());
+                let offer = PeerMessage::KeyChanges(
+                    ChangeOffer { changes: vec![change], acceptances, certificate }.into(),
+                );
+                let sender = self.faulty_members[0];
+                transit.injections.extend(
+                    keys.committee
+                        .get_ids()
+                        .filter(|&to| to != sender)
+                        .map(|to| (sender, to, offer.clone())),
+                );
             }
         });
-        informed_members.insert(OUTGOING_MEMBER);
         assert!(is_proof_sent);
-        assert_eq!(informed_members.get_count(), self.plan.scenario.replicas);
         assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+        informed_members
     }
 }
 
 #[test]
-fn confirmed_rotation_onto_an_empty_data_directory_does_not_halt_the_cluster() {
-    for replica_count in [4, 31] {
+fn change_that_only_a_minority_has_moves_no_member_and_does_not_halt_the_cluster() {
+    for (replica_count, replaces_disk) in [(4, true), (4, false), (31, true)] {
         let plan = create_handover_plan(replica_count, ProtocolKind::Pbft);
-        MinorityRotation::new(plan, FaultKind::Wipe).run_with_proof();
+        assert_eq!(MinorityRotation::new(plan, replaces_disk).run_with_proof(1).get_count(), 0);
     }
 }
 
 #[test]
-fn control_confirmed_rotation_with_the_data_directory_does_not_halt_the_cluster() {
+fn rotation_that_the_fewest_members_accept_outlasts_their_faults_and_an_empty_data_directory() {
     for replica_count in [4, 31] {
-        let plan = create_handover_plan(replica_count, ProtocolKind::Pbft);
-        MinorityRotation::new(plan, FaultKind::Crash).run_with_proof();
+        let mut rotation =
+            MinorityRotation::new(create_handover_plan(replica_count, ProtocolKind::Pbft), true);
+        let fault_bound = get_fault_bound(replica_count);
+        rotation.acceptors =
+            [0].into_iter().chain(3 + fault_bound as ReplicaId..).take(fault_bound).collect();
+        assert!(rotation.run_with_proof(1).contains(0));
     }
 }
 
-/// Its signature would complete a proof of blocks that no other correct member can recover.
 #[test]
-fn outgoing_member_withholds_its_signature_until_a_correct_member_has_the_parent() {
+fn change_whose_parent_only_a_minority_has_moves_no_member() {
     let mut plan = create_handover_plan(4, ProtocolKind::Pbft);
     plan.parameters.epoch_duration_us = 2 * SECOND;
-    let mut rotation = MinorityRotation::new(plan, FaultKind::Crash);
+    let mut rotation = MinorityRotation::new(plan, false);
     rotation.plan.disruptions.retain(|disruption| disruption.start != RESTART_INTERVAL.start);
     assert!(rotation.header.slot > 1, "the parent is in another epoch");
-    let mut signers = ReplicaSet::default();
-    run_scripted(&rotation.plan, |transit| {
-        if transit.time < RESTART_INTERVAL.start {
-            rotation.exclude_majority(transit, 2);
-            if matches!(transit.message, PeerMessage::HeaderSignature(signature) if signature.height == rotation.header.height)
-            {
-                signers.insert(transit.from);
-            }
-        }
-    });
-    assert_eq!(Vec::from_iter(signers.list_members()), rotation.faulty_members);
+    assert_eq!(rotation.run_with_proof(2).get_count(), 0);
 }
 
 /// After its vote for the change's block, one replica gets no consensus message of that epoch, and no
-/// copy of that block.
+/// copy of that block before it has entered the next committee.
 #[test]
-fn voter_recovers_the_last_cut_from_the_proof_under_every_protocol() {
+fn voter_fetches_the_last_block_from_the_next_committee_under_every_protocol() {
     for protocol in ProtocolKind::ALL {
         let mut plan = create_handover_plan(4, protocol);
         // A snapshot would skip the block.
         plan.parameters.snapshot_interval_us = 3_600 * SECOND;
-        let (header, mut voter) = (find_change_header(&plan), None);
+        let (header, mut voter, mut has_entered) = (find_change_header(&plan), None, false);
         run_scripted(&plan, |transit| {
             if let Some((vote, _)) = get_vote(&transit.message)
                 && (vote.epoch, vote.slot, vote.kind)
@@ -154,31 +170,34 @@ fn voter_recovers_the_last_cut_from_the_proof_under_every_protocol() {
             {
                 voter.get_or_insert(transit.from);
             }
+            has_entered |= Some(transit.from) == voter
+                && matches!(&transit.message, PeerMessage::Progress(progress) if progress.key_change_count > 0);
             match &mut transit.message {
                 _ if Some(transit.to) != voter => {}
                 PeerMessage::Consensus { epoch, .. } if *epoch == header.epoch => {
                     transit.delay = None
                 }
-                PeerMessage::HandoverBlocks(_) => transit.delay = None,
+
                 PeerMessage::TransferResponse {
                     response: TransferResponse::Metadata(blocks),
                     ..
-                } if (transit.get_status)(transit.to).unwrap().executed_height < header.height => {
+                } if !has_entered => {
                     blocks.retain(|block| block.certificate.header.height < header.height)
                 }
                 _ => {}
             }
         });
-        assert!(voter.is_some(), "{protocol}");
+        assert!(has_entered, "{protocol}");
     }
 }
 
-/// Their handshake needs the new keys, and their logs alone hold the cut.
 #[test]
-fn rotation_completes_after_a_power_loss_of_the_members_that_have_only_the_proof() {
-    let plan = create_handover_plan(4, ProtocolKind::Pbft);
-    let mut rotation = MinorityRotation::new(plan, FaultKind::Wipe);
-    let power_loss = wulan_lab::simulation::DisruptionKind::PowerLoss { replicas: vec![0, 2] };
-    add_disruption(&mut rotation.plan, CRASH_TIME..RESTART_INTERVAL.start, power_loss);
-    rotation.run_with_proof();
+fn rotation_completes_after_a_power_loss_of_the_members_that_lack_its_block() {
+    for acceptors in [vec![], vec![0]] {
+        let mut rotation = MinorityRotation::new(create_handover_plan(4, ProtocolKind::Pbft), true);
+        let power_loss = wulan_lab::simulation::DisruptionKind::PowerLoss { replicas: vec![0, 2] };
+        add_disruption(&mut rotation.plan, CRASH_TIME..RESTART_INTERVAL.start, power_loss);
+        rotation.acceptors = acceptors;
+        rotation.run_with_proof(1);
+    }
 }

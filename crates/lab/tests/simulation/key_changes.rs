@@ -10,13 +10,13 @@ use wulan_types::*;
 
 use crate::support::*;
 
-fn add_changes(plan: &mut Plan, changes: &[(Micros, ReplicaId, ChangeKind)]) {
+pub fn add_changes(plan: &mut Plan, changes: &[(Micros, ReplicaId, ChangeKind)]) {
     let convert =
         |&(start_ms, bank, kind)| PlannedChange { start: start_ms * MILLISECOND, bank, kind };
     plan.changes.extend(changes.iter().map(convert));
 }
 
-fn count_changes(outcome: &RunOutcome) -> usize {
+pub fn count_changes(outcome: &RunOutcome) -> usize {
     let records = outcome.chain.iter().filter_map(|block| block.decision.get_record());
     records.filter(|record| record.input.key_change.is_some()).count()
 }
@@ -132,25 +132,29 @@ fn run_minority_handover(
 }
 
 #[test]
-fn certified_change_proves_its_uncertified_ancestors_and_no_forged_ones() {
-    let mut longest_page = 0;
+fn lagging_members_reach_the_change_and_take_no_forged_ancestor() {
+    let mut forgery_count = 0;
     for start_ms in (280..350).step_by(10) {
         for (genuine_count, forges_header) in [(0, false), (0, true), (1, false), (1, true)] {
             run_minority_handover(start_ms, (2, 3), |transit| {
-                let PeerMessage::HandoverBlocks(blocks) = &mut transit.message else { return };
-                longest_page = blocks.len().max(longest_page);
-                if transit.time < SECOND {
-                    for (header, cut) in &mut blocks[genuine_count..] {
-                        *cut = Cut::default();
+                if let PeerMessage::TransferResponse {
+                    response: TransferResponse::Metadata(blocks),
+                    ..
+                } = &mut transit.message
+                    && transit.time < SECOND
+                {
+                    for block in blocks.iter_mut().skip(genuine_count) {
+                        forgery_count += 1;
+                        block.cut = Cut::default();
                         if forges_header {
-                            header.cut_digest = cut.compute_digest();
+                            block.certificate.header.cut_digest = block.cut.compute_digest();
                         }
                     }
                 }
             });
         }
     }
-    assert!(longest_page > 1, "no run fetched an ancestor of the change's block");
+    assert!(forgery_count > 0, "no run fetched a block");
 }
 
 #[test]
@@ -253,7 +257,7 @@ fn returning_replica_takes_no_snapshot_and_no_history_that_retired_keys_forged()
 /// Only members 0 and 1 certify some blocks. Member 2 executes them, and member 3 skips them by a
 /// snapshot. Then member 1 crashes for good, and member 0 rotates onto an empty data directory.
 #[test]
-fn member_that_skipped_blocks_by_a_snapshot_completes_their_certificates() {
+fn rotation_completes_although_only_the_leaving_members_have_certified_some_blocks() {
     let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 2 * SECOND);
     plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
     plan.operator.replaces_disks = true;
@@ -268,52 +272,16 @@ fn member_that_skipped_blocks_by_a_snapshot_completes_their_certificates() {
         add_disruption(&mut plan, 1..crashed_at, create_partition(sources, targets, traffic));
     }
     add_changes(&mut plan, &[(1_200, 0, Rotation)]);
-    let mut request_count = 0;
-    run_scripted(&plan, |transit| match &transit.message {
-        PeerMessage::TransferRequest {
+    let outcome = run_scripted(&plan, |transit| {
+        if let PeerMessage::TransferRequest {
             request: TransferRequest::Metadata { first_height, with_results, .. },
             ..
-        } => {
+        } = &transit.message
+        {
             let has_snapshot = (transit.get_status)(transit.from)
                 .is_some_and(|status| (1..*first_height).contains(&status.snapshot_height));
             transit.drop_if(transit.time < crashed_at && (*with_results || !has_snapshot))
         }
-        PeerMessage::UncertifiedHeaders(_) => request_count += 1,
-        _ => {}
     });
-    assert!(request_count > 0);
-}
-
-/// Member 3 skips the first blocks by a snapshot, and never fills them. Long afterwards a key
-/// changes, and member 2 asks members 1 and 3 to sign those blocks.
-#[test]
-fn only_a_member_that_lacks_old_blocks_signs_a_page_of_their_headers() {
-    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 9 * SECOND);
-    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
-    add_disruption(&mut plan, 1..3 * SECOND, create_fault(FaultKind::Wipe, &[3]));
-    add_changes(&mut plan, &[(7_000, 0, Rotation)]);
-    let (mut headers, mut is_requested, mut signatures) = (Vec::new(), false, Vec::new());
-    run_scripted(&plan, |transit| match &mut transit.message {
-        PeerMessage::TransferRequest { request: TransferRequest::Batches(ids), .. } => {
-            ids.retain(|&(height, _)| height > 100 || transit.time > 9 * SECOND)
-        }
-        PeerMessage::TransferResponse { id: 0, response: TransferResponse::Headers(list) } => {
-            headers = list.clone()
-        }
-        PeerMessage::HeaderSignature(signature) if is_requested && signature.height <= 100 => {
-            signatures.push((transit.from, signature.height))
-        }
-        PeerMessage::Progress(progress) if progress.key_change_count > 0 && !is_requested => {
-            assert!(progress.certified_height > 100 + 256, "{progress:?}");
-            is_requested = true;
-            let request = TransferRequest::Headers { first_height: 1, last_height: 100 };
-            transit.injections.push((2, 1, PeerMessage::TransferRequest { id: 0, request }));
-        }
-        _ if transit.time > 8 * SECOND && !headers.is_empty() => {
-            let message = PeerMessage::UncertifiedHeaders(std::mem::take(&mut headers));
-            transit.injections.extend([1, 3].map(|signer| (2, signer, message.clone())));
-        }
-        _ => {}
-    });
-    assert_eq!(signatures, Vec::from_iter((1..=64).map(|height| (3, height))));
+    assert_eq!(count_changes(&outcome), 1);
 }

@@ -144,6 +144,16 @@ impl PolicyState {
         }
     }
 
+    /// Forgets what the policy has learnt.
+    pub fn reset_state(&mut self) {
+        match self {
+            Self::Fixed(_) | Self::FixedAuto(_) | Self::Rotate => {}
+            Self::Forest(_) => *self = Self::new(Policy::Forest),
+            Self::Learned(_) if self.uses_rewards() => *self = Self::new(Policy::Learned),
+            Self::Learned(_) => *self = Self::new(Policy::Model),
+        }
+    }
+
     pub fn get_initial_arm(&self) -> Arm {
         match self {
             Self::Fixed(arm) | Self::FixedAuto(arm) => *arm,

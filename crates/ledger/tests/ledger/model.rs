@@ -566,7 +566,9 @@ impl Model {
             | ConsortiumAction::AddBank { .. }
             | ConsortiumAction::CloseBank { .. }
             | ConsortiumAction::AddNode(_)
-            | ConsortiumAction::RemoveNode { .. }) => {
+            | ConsortiumAction::RemoveNode { .. }
+            | ConsortiumAction::SetMember { .. }
+            | ConsortiumAction::RemoveMember { .. }) => {
                 unreachable!("only members.rs and participants.rs create {action:?}")
             }
             ConsortiumAction::Issue { account, amount } => {

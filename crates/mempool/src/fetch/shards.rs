@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BatchId, Micros, PeerTable, ReplicaId, ReplicaSet, SECOND, Threshold, compute_cost,
-    get_data_shard_count,
 };
 
 use super::{Fetcher, create_payload_range};
@@ -137,9 +136,16 @@ impl Fetcher {
         let own_form = pending.needs_signatures().then_some(&pending.batch);
         let forms: Vec<_> =
             self.list_shards(&id).map(|(_, form)| form).chain(own_form).cloned().collect();
-        if forms.len() >= get_data_shard_count(context.get_replica_count()) {
+        let committee = &context.keyring.committee;
+        let holders = self
+            .list_shards(&id)
+            .map(|(peer, _)| peer)
+            .chain(own_form.map(|_| context.keyring.own_id));
+        let indexes: ReplicaSet = holders.map(|holder| committee.get_shard_index(holder)).collect();
+        if indexes.get_count() >= committee.get_shard_code().get_data_shard_count() {
             pending.has_enough_shards = true;
-            let task = CodingTask::Recover { id, forms, member: context.keyring.own_id };
+            let task =
+                CodingTask::Recover { id, forms, member: context.keyring.get_own_shard_index() };
             context.outputs.push(Output::Code(task));
         }
     }
@@ -162,5 +168,5 @@ fn may_be_decodable(context: &Context, pending: &PendingBatch) -> bool {
     ackers.remove(pending.batch.id.lane);
     pending.is_weakly_certified
         || pending.needs_signatures()
-        || ackers.get_count() >= get_data_shard_count(context.get_replica_count())
+        || ackers.get_count() >= context.keyring.committee.get_shard_code().get_data_shard_count()
 }

@@ -67,21 +67,11 @@ pub struct PendingBatch {
     pub certified_at: Option<Micros>,
 }
 
-/// Whether a link that claims to be the owner's may still belong to the holder of a retired key.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum OwnerKey {
-    Established,
-    /// The lane is about to start the new key's incarnation.
-    Replaced,
-    /// No batch of the new key has executed, so headers are verified before they are stored.
-    Unused,
-}
-
 pub struct Lane {
     pub owner: ReplicaId,
     pub executed: Tip,
     pub is_closed: bool,
-    pub owner_key: OwnerKey,
+
     pub batches: BTreeMap<Tip, PendingBatch>,
     pub missing: BTreeMap<Tip, MissingBatch>,
     pub ordering: OrderingState,
@@ -159,7 +149,7 @@ impl Lane {
             owner,
             executed: progress.executed,
             is_closed: progress.is_closed,
-            owner_key: OwnerKey::Established,
+
             batches: BTreeMap::new(),
             missing: BTreeMap::new(),
             ordering: OrderingState::new(progress.executed.position),
@@ -239,7 +229,8 @@ impl Lane {
         let tip = batch.id.get_tip();
         if self.is_pending(tip) && !self.batches.contains_key(&tip) {
             // Another member's shard adds nothing to what this one stores.
-            let is_foreign = batch.is_coded() && !contains_share(&batch, context.keyring.own_id);
+            let is_foreign =
+                batch.is_coded() && !contains_share(&batch, context.keyring.get_own_shard_index());
             let stored = if is_foreign { convert_to_compact(&batch) } else { batch.clone() };
             self.store_batch(context.now, stored);
             self.resolve_missing(context, &batch);
@@ -491,9 +482,7 @@ impl Lane {
         {
             return Vec::new();
         }
-        let has_new_key = self.owner_key == OwnerKey::Replaced
-            && get_incarnation(position) > self.get_incarnation();
-        self.owner_key = OwnerKey::Established;
+
         self.executed = progress.executed;
         self.is_closed = progress.is_closed;
         self.ordering.advance_prefix(position);
@@ -513,11 +502,7 @@ impl Lane {
             self.pending_request_count -= pending.batch.requests.len();
         }
         self.delay_orphan_acks();
-        if has_new_key {
-            // The old key may have filled the window of this incarnation. None of it is acked here.
-            let empty = Self::new(self.owner, self.unresolved_acks.len(), progress);
-            *self = Self { owner_key: OwnerKey::Unused, ..empty };
-        }
+
         removed
     }
 

@@ -7,7 +7,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
-use crate::lane::{Need, OwnerKey, Validity, get_parent_tip, lacks_shard};
+use crate::lane::{Need, Validity, get_parent_tip, lacks_shard};
 use crate::{CodingResult, DeliveryTag};
 
 /// How many headers of forks one owner can make this replica verify.
@@ -70,7 +70,7 @@ impl Mempool {
         }
         if let Some(pending) = lane.batches.get_mut(&tip) {
             // Otherwise faulty members could make every replica store and verify a correct lane.
-            let is_expected = batch.get_assigned_form(self.context.keyring.own_id)
+            let is_expected = batch.get_assigned_form(self.context.keyring.get_own_shard_index())
                 == batch.get_form()
                 || (lacks_shard(&pending.batch)
                     && (from == id.lane || pending.payload_fetch.attempt_count > 0));
@@ -82,7 +82,10 @@ impl Mempool {
                 }
                 pending.upgrade_form(&mut self.context, batch);
                 lane.process_at = 0;
-            } else if batch.is_coded() && batch.get_form() == batch.get_assigned_form(from) {
+            } else if batch.is_coded()
+                && batch.get_form()
+                    == batch.get_assigned_form(self.context.keyring.committee.get_shard_index(from))
+            {
                 self.fetcher.add_shard(&mut self.context, pending, from, batch);
             }
         } else if self.accept_batch(from, &batch) {
@@ -128,8 +131,7 @@ impl Mempool {
             return false;
         }
         // A lying leader must not be able to put forged batches in a correct member's lane.
-        if (is_relayed || lane.owner_key == OwnerKey::Unused) && need < Some(Need::WeaklyCertified)
-        {
+        if is_relayed && need < Some(Need::WeaklyCertified) {
             let cost = context.limits.compute_batch_cost(batch);
             if !self.quotas[usize::from(from)].relays.admit_cost(context.now, cost)
                 || !context.keyring.committee.verify_signed(&batch.header)
@@ -241,7 +243,7 @@ impl Mempool {
         match result {
             CodingResult::Encoded { id, forms } => self.sender.add_shard_forms(id.get_tip(), forms),
             CodingResult::Recovered { id, share } => {
-                let lane = &mut self.lanes[usize::from(id.lane)];
+                let Some(lane) = self.lanes.get_mut(usize::from(id.lane)) else { return };
                 if let Some((pending, share)) = lane.batches.get_mut(&id.get_tip()).zip(share) {
                     pending.upgrade_form(&mut self.context, share);
                     lane.process_at = 0;

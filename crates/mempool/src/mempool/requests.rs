@@ -87,6 +87,13 @@ impl Mempool {
         )
     }
 
+    /// Lists the requests that were submitted or forwarded here and may not have executed, with repeats.
+    pub fn list_unexecuted_requests(&self) -> impl Iterator<Item = Request> {
+        let batches = self.get_own_lane().batches.values();
+        let queued = self.producer.list_requests().chain(self.router.list_requests());
+        batches.flat_map(|pending| pending.batch.list_full_requests()).chain(queued.cloned())
+    }
+
     /// Queues a control for the own lane. It waits while the lane is off or closed.
     pub fn submit_control(&mut self, now: Micros, control: Control) {
         self.context.set_time(now);

@@ -96,6 +96,10 @@ pub struct EntryQueue {
 }
 
 impl EntryQueue {
+    pub fn list_requests(&self) -> impl Iterator<Item = &Request> {
+        self.banks.iter().flat_map(|bank| &bank.requests).map(|queued| &queued.request)
+    }
+
     pub fn new(bank_count: usize) -> Self {
         Self {
             banks: (0..bank_count).map(|_| BankQueue::default()).collect(),

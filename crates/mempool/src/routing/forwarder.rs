@@ -82,6 +82,11 @@ pub struct Forwarder {
 }
 
 impl Forwarder {
+    pub fn list_requests(&self) -> impl Iterator<Item = &Request> {
+        let sent = self.forwards.values().flat_map(|forward| &forward.requests);
+        sent.chain(self.queue.iter().map(|(request, _)| request))
+    }
+
     pub fn new(replica_count: usize) -> Self {
         Self { targets: vec![ForwardTarget::default(); replica_count], ..Self::default() }
     }

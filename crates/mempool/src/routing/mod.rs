@@ -116,6 +116,10 @@ impl Router {
         )
     }
 
+    pub fn list_requests(&self) -> impl Iterator<Item = &Request> {
+        self.forwarder.list_requests().chain(self.entry_queue.list_requests())
+    }
+
     pub fn set_lagging(&mut self, is_lagging: bool) {
         self.is_lagging = is_lagging;
     }

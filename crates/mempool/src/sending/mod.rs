@@ -143,9 +143,14 @@ impl Sender {
                 }
                 None => ReplicaSet::default(),
             };
-            context
-                .outputs
-                .push(Output::Code(CodingTask::Encode { batch: batch.clone(), verifiers }));
+            let committee = &context.keyring.committee;
+            let shard_indexes =
+                committee.get_ids().map(|id| committee.get_shard_index(id)).collect();
+            context.outputs.push(Output::Code(CodingTask::Encode {
+                batch: batch.clone(),
+                verifiers,
+                shard_indexes,
+            }));
         }
     }
 

@@ -70,7 +70,8 @@ impl ChainEnd {
     fn list_active_keys(&self, tips: &[Tip]) -> Vec<PublicKey> {
         let mut keys = Vec::from_iter(self.committee.keys.iter().copied().map(Some));
         let knows_upgrade_position = self.state.configuration.rules_version >= 4;
-        for &MemberChange::Update { bank, lane_position, .. } in &self.member_changes {
+        for member in &self.member_changes {
+            let &MemberChange::Update { bank, lane_position, .. } = member else { continue };
             let position = tips[usize::from(bank)].position;
             let is_restarted = knows_upgrade_position && position == VERSION_3_LANE_POSITION;
             if lane_position > 0 && (position == lane_position || is_restarted) {

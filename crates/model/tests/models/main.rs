@@ -4,6 +4,7 @@
 
 mod coded;
 mod early_receipts;
+mod handover;
 mod lane;
 mod references;
 mod slot;

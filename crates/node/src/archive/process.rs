@@ -11,7 +11,7 @@ use wulan_archive::{
 use wulan_migration::open_legacy_archive;
 use wulan_storage::history::HistoryReader;
 use wulan_storage::{FORMAT_VERSION, HistoryDirectory, StorageError};
-use wulan_types::{Digest, KeyHistory, NO_REPLICA, ReplicaId};
+use wulan_types::{Digest, KeyHistory, ReplicaId};
 
 use crate::home::Home;
 use crate::process::{
@@ -51,12 +51,13 @@ impl HomeMember {
         let home = Home::open(home_directory)?;
         let identity = ArchiveIdentity::new(
             home.genesis.compute_cluster_id(),
-            home.bank
-                .filter(|_| home.create_keyring().own_id != NO_REPLICA)
-                .context("only a member runs an archive, and this node is an observer")?,
+            home.bank.context("only a node of a bank runs an archive")?,
         );
-        let imported_archive =
-            open_imported_archive(&home.config.archive, identity.cluster_id, Some(home.node_id))?;
+        let imported_archive = open_imported_archive(
+            &home.config.archive,
+            identity.cluster_id,
+            Some(home.get_shard_holder()),
+        )?;
         Ok(Self { home_directory: home_directory.into(), home, identity, imported_archive })
     }
 }
@@ -76,7 +77,7 @@ impl Member for HomeMember {
     }
 
     fn get_replica_id(&self) -> ReplicaId {
-        self.home.node_id
+        self.home.get_shard_holder()
     }
 
     fn open_history(&self) -> Result<LocalHistory> {
@@ -86,7 +87,7 @@ impl Member for HomeMember {
             .with_context(|| format!("cannot read the data directory {}", path.display()))?;
         let owner = (directory.get_cluster_id(), directory.get_member());
         ensure!(
-            owner == (self.identity.cluster_id, self.home.node_id),
+            owner == (self.identity.cluster_id, self.home.get_shard_holder()),
             "the data directory {} belongs to another cluster or member",
             path.display()
         );

@@ -182,6 +182,11 @@ impl Home {
         Ok(config)
     }
 
+    /// Returns the number of the node's bank, which selects its shards and owns its data directory.
+    pub fn get_shard_holder(&self) -> u16 {
+        self.bank.map_or(NO_REPLICA, |bank| bank.0)
+    }
+
     /// Returns the replica's signer, with the latest known committee.
     pub fn create_keyring(&self) -> Keyring {
         let committee = self.key_history.get_committee().clone();

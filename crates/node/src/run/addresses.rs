@@ -8,10 +8,13 @@ use crate::process::spawn_thread;
 
 /// Checks on its own thread, since the resolver may block.
 pub(super) fn start_address_check(home: &Home) -> io::Result<()> {
-    let Some(member) = home.key_history.get_committee().find_node(home.node_id) else {
+    let is_member = home.key_history.get_committee().find_node(home.node_id).is_some();
+    let Some(identity) =
+        home.bank.filter(|_| is_member).and_then(|bank| home.key_history.find_identity(bank))
+    else {
         return Ok(());
     };
-    let addresses = home.key_history.get_identities()[usize::from(member)].addresses.clone();
+    let addresses = identity.addresses.clone();
     let listeners = [
         ("peer_listen_address", home.config.peer_listen_address, addresses.peer_address),
         ("client_listen_address", home.config.client_listen_address, addresses.client_address),

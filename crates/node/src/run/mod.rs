@@ -95,7 +95,7 @@ fn open_data_directory(
     let recovery = Recovery::open_directory(
         &home.data_directory,
         home.key_history.get_committee().cluster_id,
-        home.node_id,
+        home.get_shard_holder(),
         home.config.storage.clone(),
     )
     .with_context(|| format!("cannot open {}", home.data_directory.display()))?;

@@ -31,7 +31,7 @@ struct HealthRecord {
 /// Runs until the process ends.
 pub(crate) fn observe_status(source: &StatusSource) {
     let mut previous = None;
-    let mut members = vec![HealthRecord::default(); source.genesis.members.len()];
+    let (mut members, mut change_count) = (Vec::new(), None);
     loop {
         std::thread::sleep(OBSERVATION_INTERVAL);
         let Some(status) = source.get_status() else { continue };
@@ -44,6 +44,10 @@ pub(crate) fn observe_status(source: &StatusSource) {
                 Vec::new(),
             )],
         };
+        let count = status.replica.confirmed_change_count;
+        if change_count.replace(count) != Some(count) {
+            members = vec![HealthRecord::default(); status.replica.members.len()];
+        }
         changes.extend(list_health_changes(&mut members, &status));
         for (change, reason, suspects) in changes {
             let (time, epoch, protocol) =

@@ -52,7 +52,7 @@ impl Verifier {
             new_pool: Pool::default(),
             suspect_pool: Pool::default(),
             pacing: Arc::default(),
-            violators: Arc::new(Violators::new(committee.get_size())),
+            violators: Arc::new(Violators::new(wulan_types::MAX_NODE_COUNT)),
             committee: committee.into(),
             inbox,
             activity,
@@ -64,7 +64,10 @@ impl Verifier {
         self.committee.read().clone()
     }
 
+    /// Drops the queued work of the previous committee, whose indexes would blame other members.
     pub fn set_committee(&self, committee: Arc<Committee>) {
+        self.trusted_pool.clear_member_work();
+        self.suspect_pool.clear_member_work();
         *self.committee.write() = committee;
     }
 
@@ -83,8 +86,9 @@ impl Verifier {
     /// Queues the batches and forwards of one iteration of the core, and empties `works`.
     pub fn submit_member_work(&self, works: &mut Vec<Work>) {
         let now = self.clock.get_time();
+        let committee = self.get_committee();
         let is_suspect = |work: &mut Work| {
-            work.get_member().is_some_and(|member| self.violators.is_suspected(now, member))
+            work.find_node(&committee).is_some_and(|node| self.violators.is_suspected(now, node))
         };
         let mut suspect_works = works.extract_if(.., is_suspect).collect();
         self.suspect_pool.push_member_work(&mut suspect_works);
@@ -159,7 +163,7 @@ impl Verifier {
         let validities = verify_group(&committee, group);
         let mut results = GroupResults::default();
         for (work, is_valid) in group.drain(..).zip(validities) {
-            if !is_valid && let Some(member) = work.get_member() {
+            if !is_valid && let Some(member) = work.find_node(&committee) {
                 self.record_violation(member);
             }
             self.trace_work(Milestone::Verified, &work);

@@ -71,6 +71,13 @@ impl Pool {
         self.wake_worker(state);
     }
 
+    pub fn clear_member_work(&self) {
+        let mut state = self.state.lock();
+        let signature_count: usize =
+            state.member_works.drain(..).map(|work| work.get_signature_count()).sum();
+        state.signature_count -= signature_count;
+    }
+
     pub fn remove_batch(&self, id: &BatchId) {
         let mut state = self.state.lock();
         let index = (state.member_works.iter()).position(

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use wulan_types::{ClientMessage, Committee, ReplicaId, SignatureCheck};
+use wulan_types::{ClientMessage, Committee, NodeId, SignatureCheck};
 
 use crate::inbox::MESSAGE_OVERHEAD_BYTES;
 use crate::terminals::Session;
@@ -39,9 +39,12 @@ impl Work {
         }
     }
 
-    pub fn get_member(&self) -> Option<ReplicaId> {
+    /// Returns the node that is suspended if a signature is invalid.
+    pub fn find_node(&self, committee: &Committee) -> Option<NodeId> {
         match self {
-            Self::Member(work) => Some(work.get_member()),
+            Self::Member(work) => {
+                committee.seats.get(usize::from(work.get_member())).map(|seat| seat.node)
+            }
             Self::Terminal { .. } => None,
         }
     }

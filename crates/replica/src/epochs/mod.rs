@@ -50,7 +50,7 @@ pub(crate) struct Epochs {
 
 impl Epochs {
     /// Starts at an epoch boundary.
-    pub fn new(state: &ChainState) -> Self {
+    pub fn new(now: Micros, state: &ChainState) -> Self {
         let mut epochs = Self {
             hooks: Box::new(NoHooks),
             observations: Vec::new(),
@@ -65,7 +65,7 @@ impl Epochs {
             early_messages: EarlyMessages::default(),
             past_votes: BTreeMap::new(),
         };
-        epochs.skip_to_boundary(0, state);
+        epochs.skip_to_boundary(now, state);
         epochs
     }
 
@@ -177,12 +177,6 @@ impl Epochs {
         is_synced.then(|| cut.clone())
     }
 
-    /// Returns the cut of `header` at least if this replica has voted for it.
-    pub fn find_voted_cut(&self, header: &BlockHeader) -> Option<Arc<Cut>> {
-        let protocol = self.instances.get(&header.epoch)?.protocol.as_ref()?;
-        protocol.find_cut(header.slot, &header.cut_digest)
-    }
-
     /// Returns the record count after whose sync a masked signature on the unexecuted `header` may
     /// leave, or `None` if this replica sends none. The signature then proves only the own vote.
     pub fn find_masking_vote(&self, own_id: ReplicaId, header: &BlockHeader) -> Option<u64> {
@@ -216,13 +210,9 @@ impl Epochs {
             return self.early_messages.add_message(self.latest_epoch, received);
         }
         let ReceivedMessage { author, epoch, message, received_at } = received;
-        // A retired key helps to finish its last epoch, and has no part in the next.
-        let committee = context.get_epoch_committee(epoch);
-        if author.key_generation == committee.get_key_generation(author.member) {
-            self.call_protocol(context, mempool, epoch, |protocol, host| {
-                protocol.handle_message(host, author.member, message, received_at)
-            });
-        }
+        self.call_protocol(context, mempool, epoch, |protocol, host| {
+            protocol.handle_message(host, author.member, message, received_at)
+        });
     }
 
     pub fn handle_connected(
@@ -273,7 +263,7 @@ mod tests {
             config: ReplicaConfig::default(),
             nonce: Digest::default(),
         });
-        let (mut epochs, epoch) = (Epochs::new(&state), state.configuration.epoch);
+        let (mut epochs, epoch) = (Epochs::new(0, &state), state.configuration.epoch);
         let slots = &mut epochs.instances.get_mut(&epoch).unwrap().slots;
         let digest = Digest::default();
         for (slot, is_fast) in [(1, true), (2, false)] {

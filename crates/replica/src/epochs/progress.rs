@@ -39,6 +39,7 @@ impl Epochs {
         mempool: &mut Mempool,
         header: &BlockHeader,
         state: &ChainState,
+        is_same_committee: bool,
     ) {
         if let Some(instance) = self.instances.get_mut(&header.epoch) {
             let decided_at = header.decision_digest.map(|_| now);
@@ -57,7 +58,10 @@ impl Epochs {
                 .and_then(|instance| instance.protocol.as_mut()?.schedule_successor(header.slot));
             self.add_instance(now, state.learner.get_configuration()).first_round_at =
                 first_round_at;
-            mempool.set_configuration(state.learner.get_configuration());
+            // The configuration after a change is for the next committee's lanes.
+            if is_same_committee {
+                mempool.set_configuration(state.learner.get_configuration());
+            }
         }
         if header.entry_count > 0 {
             self.requests_executed_at = Some(now);

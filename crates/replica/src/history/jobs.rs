@@ -3,7 +3,7 @@
 use std::io;
 
 use wulan_storage::history::HistoryStore;
-use wulan_types::{Height, Keyring, ServerMessage};
+use wulan_types::{BankId, Height, ServerMessage};
 
 use super::remittances::{RemittanceScan, cache_payloads};
 use super::shares::{ShareScan, store_shares};
@@ -35,22 +35,23 @@ impl HistoryTask {
     pub fn run_task(
         self,
         store: &dyn HistoryStore,
-        keyring: &Keyring,
+        committee: &wulan_types::Committee,
+        holder: u16,
     ) -> io::Result<HistoryResult> {
         Ok(match self {
             Self::Survey(survey) => HistoryResult::Surveyed(survey.run_survey(store)),
-            Self::ScanShares(scan) => {
-                HistoryResult::MissingShares(scan.scan_blocks(store, keyring.own_id))
-            }
+            Self::ScanShares(scan) => HistoryResult::MissingShares(scan.scan_blocks(store, holder)),
             Self::StoreShares(fetched) => {
-                store_shares(store, keyring.own_id, fetched)?;
+                store_shares(store, holder, fetched)?;
                 HistoryResult::SharesStored
             }
-            Self::ScanRemittances(scan) => {
-                HistoryResult::MissingRemittances(scan.scan_blocks(store, keyring))
-            }
+            Self::ScanRemittances(scan) => HistoryResult::MissingRemittances(scan.scan_blocks(
+                store,
+                committee,
+                BankId(holder),
+            )),
             Self::CacheRemittances(fetched) => {
-                cache_payloads(store, &keyring.committee, &fetched);
+                cache_payloads(store, committee, &fetched);
                 HistoryResult::RemittancesCached
             }
             Self::Answer { answer, fetched, is_busy } => {

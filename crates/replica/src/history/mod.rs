@@ -55,7 +55,11 @@ pub(crate) struct History {
 }
 
 fn run_task(context: &mut Context, task: HistoryTask) {
-    context.run_task(Task::History(Box::new(task), context.keyring.clone()));
+    context.run_task(Task::History(
+        Box::new(task),
+        context.keyring.committee.clone(),
+        context.get_shard_holder(),
+    ));
 }
 
 impl History {

@@ -8,9 +8,7 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use wulan_storage::history::HistoryStore;
-use wulan_types::{
-    Committee, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Request, SignatureCheck,
-};
+use wulan_types::{Committee, Height, IntervalLimit, MILLISECOND, Micros, Request, SignatureCheck};
 
 use super::recent::{RecentBlock, RecentBlocks};
 use crate::context::Context;
@@ -76,13 +74,13 @@ impl RemittanceScan {
     pub(super) fn scan_blocks(
         self,
         store: &dyn HistoryStore,
-        keyring: &Keyring,
+        committee: &Committee,
+        bank: wulan_types::BankId,
     ) -> Vec<MissingPayload> {
-        let bank = keyring.get_own_bank();
         let (mut missing, mut missing_bytes) = (Vec::new(), 0);
         let copies = self.blocks.iter().flat_map(|recent| recent.party_requests.iter());
         let forged = find_forged_signatures(
-            &keyring.committee,
+            committee,
             copies.filter(|own| !own.is_signature_verified).map(|own| &own.request),
         );
         for recent in &self.blocks {

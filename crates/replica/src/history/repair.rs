@@ -62,9 +62,14 @@ impl Repair {
     }
 
     pub(super) fn lacks_retained_history(&self) -> bool {
-        !self.are_gaps_known
-            || !self.gaps.blocks.is_empty()
-            || self.gaps.shares.overlaps(&(0..=self.due_height))
+        !self.has_history(self.due_height)
+    }
+
+    /// Returns whether the store has all required blocks, and the own shares up to `height`.
+    pub fn has_history(&self, height: Height) -> bool {
+        self.are_gaps_known
+            && self.gaps.blocks.is_empty()
+            && !self.gaps.shares.overlaps(&(0..=height))
     }
 
     /// Notes that the blocks up to `height` were skipped, fetched, or ordered with the votes of a
@@ -112,7 +117,7 @@ impl Repair {
         let filled_heights = self.filled_heights.take().unwrap_or_default();
         self.are_gaps_known = gaps.is_some() && !self.is_survey_stale;
         self.gaps = gaps.unwrap_or_default();
-        if context.is_observer() {
+        if context.is_observer() && !context.is_candidate {
             self.gaps.shares.clear();
         }
         filled_heights.into_iter().for_each(|run| self.gaps.blocks.remove(run));

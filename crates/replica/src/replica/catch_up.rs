@@ -27,10 +27,7 @@ impl Replica {
         self.downloader.header_chain.add_own_headers(context, first_height, |height| {
             self.certifier.get_uncertified_block(height).map(|block| &block.header)
         });
-        if !context.is_observer() {
-            self.handover_fetch.send_request(context, self.executor.state.height);
-            self.handover_fetch.request_signatures(context, &self.certifier);
-        }
+
         self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
         self.snapshot_fetch.advance_fetch(
             context,
@@ -80,7 +77,7 @@ impl Replica {
             && !has_next_cut;
         let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
         let needs_latest = self.is_behind
-            || context.is_observer()
+            || !context.has_lanes()
             || is_excluded
             || is_epoch_retired
             || !self.epochs.is_voting();
@@ -105,8 +102,8 @@ impl Replica {
                 self.history.repair.fill.handle_response(context, author, (tag, is_late), response)
             }
             FetchTag::Blocks(Purpose::Execution, tag) => {
-                let is_observer = context.is_observer();
-                let is_in_mempool = |id: &_| !is_observer && self.mempool.holds_batch(id);
+                let has_lanes = context.has_lanes();
+                let is_in_mempool = |id: &_| has_lanes && self.mempool.holds_batch(id);
                 self.downloader.handle_response(
                     context,
                     from,

@@ -10,7 +10,7 @@ use wulan_types::{
 use crate::certifier::Certifier;
 use crate::epochs::ReceivedMessage;
 use crate::executor::Executor;
-use crate::handover::{handle_signature_request, serve_handover_blocks};
+
 use crate::health::is_unresponsive;
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
@@ -48,32 +48,40 @@ impl Replica {
         self.context.now = now;
         self.ticker.observe_event(&event);
         self.confirm_clock_jump(&event);
-        let inputs = create_service_inputs(
-            &self.executor,
-            &self.certifier,
-            self.get_service_level(self.context.now),
-        );
         let roster = &self.context.roster;
         let find_peer = |node| roster.find_member(node).filter(|_| node != roster.own_node);
         match event {
-            Event::Peer { from, key_generation, message } => match find_peer(from) {
-                Some(peer) => {
-                    let author =
-                        Author { key_generation, ..self.context.generations.get_author(peer) };
-                    self.handle_peer_message(author, message)
+            Event::Peer { from, key_generation, committee_tag, message } => {
+                let entry = roster.entries.get(&from).filter(|_| from != roster.own_node);
+                // The message was queued when a change closed its link.
+                if entry.is_none_or(|entry| entry.key_generation != key_generation) {
+                    return;
                 }
-                None if from != roster.own_node => self.handle_observer_message(from, message),
-                None => {}
-            },
+                let (peer, is_same_committee) =
+                    (find_peer(from), committee_tag == roster.committee_tag);
+                if let PeerMessage::Progress(progress) = &message {
+                    self.offer_changes(from, progress.key_change_count);
+                }
+                match (message, peer) {
+                    (PeerMessage::KeyChanges(offer), _) => self.handle_offer(from, *offer),
+                    // It has the indexes of another committee.
+                    _ if !is_same_committee => {}
+                    (PeerMessage::Acceptance(signature), _) => {
+                        self.handle_acceptance(from, signature)
+                    }
+                    (message, Some(peer)) => {
+                        self.handle_peer_message(self.context.generations.get_author(peer), message)
+                    }
+                    (message, None) => self.handle_observer_message(from, message),
+                }
+            }
             Event::Connected(node) => {
                 let Some(peer) = find_peer(node) else { return };
                 self.context.peers.get_peer_mut(peer).is_progress_current = false;
                 self.retain_statements(peer);
                 self.handle_connected(peer)
             }
-            Event::Request { connection, request } if self.context.is_observer() => {
-                self.context.send_refusal(connection, request.digest, Refusal::NotReady)
-            }
+
             Event::Environment(environment) => {
                 // A frozen virtual machine learns of the pause only by a step of its wall clock.
                 let step_us = environment
@@ -94,20 +102,7 @@ impl Replica {
                     }
                 }
             }
-            Event::Request { connection, request } => {
-                if self.mempool.get_replication() != Replication::Full {
-                    self.history.add_submitted_request(&request);
-                }
-                if self.terminal_service.handle_request(
-                    &mut self.context,
-                    &mut self.mempool,
-                    &inputs,
-                    connection,
-                    request,
-                ) {
-                    self.monitor.record_observation(now, Observation::Offered);
-                }
-            }
+            Event::Request { connection, request } => self.handle_request(connection, request),
             Event::Query { connection, digest, query } => {
                 self.handle_query(connection, digest, query)
             }
@@ -125,6 +120,33 @@ impl Replica {
                 self.mempool.handle_forward_verified(now, from, requests)
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
+        }
+    }
+
+    pub(super) fn handle_request(&mut self, connection: ConnectionId, request: Request) {
+        if self.is_handing_over() {
+            return self.hold_request(connection, request);
+        }
+        // The driver may have checked the size for a larger committee.
+        if !self.context.is_current_member()
+            || request.operation.is_oversized(self.executor.state.members.len())
+        {
+            return self.context.send_refusal(connection, request.digest, Refusal::NotReady);
+        }
+        let now = self.context.now;
+        let inputs =
+            create_service_inputs(&self.executor, &self.certifier, self.get_service_level(now));
+        if self.mempool.get_replication() != Replication::Full {
+            self.history.add_submitted_request(&request);
+        }
+        if self.terminal_service.handle_request(
+            &mut self.context,
+            &mut self.mempool,
+            &inputs,
+            connection,
+            request,
+        ) {
+            self.monitor.record_observation(now, Observation::Offered);
         }
     }
 
@@ -196,23 +218,18 @@ impl Replica {
     fn handle_peer_message(&mut self, author: Author, message: PeerMessage) {
         let context = &mut self.context;
         let (now, from) = (context.now, author.member);
-        // The message was queued when the certificate of a key change closed its link.
-        if author.key_generation != context.key_history.get_committee().get_key_generation(from) {
-            return;
-        }
+
         context.peers.get_peer_mut(from).heard_at = now;
         let is_transfer = matches!(
             message,
             PeerMessage::TransferRequest { .. } | PeerMessage::TransferResponse { .. }
         );
-        let is_claim = matches!(message, PeerMessage::Progress(_) | PeerMessage::KeyChanges(_));
+        let is_claim = matches!(message, PeerMessage::Progress(_));
         let (node, is_observer) = (context.get_committee().get_node(from), context.is_observer());
         match message {
             _ if is_observer && !is_transfer && !is_claim => {}
             PeerMessage::HandshakeRequest { nonce } => self.answer_handshake(author, nonce),
-            // The changes follow, and catch-up must not begin before them.
-            PeerMessage::HandshakeAnswer(answer)
-                if answer.key_change_count > context.key_history.get_change_count() => {}
+
             PeerMessage::HandshakeAnswer(answer) => self.handle_handshake_answer(author, &answer),
             PeerMessage::Progress(progress) => {
                 let delay = 200 * MILLISECOND + 2 * context.environment.get_quorum_round_trip();
@@ -223,16 +240,19 @@ impl Replica {
                 let height = progress.certified_height;
                 context.peers.claimed_heights.set_statement(&context.generations, author, height);
                 self.mempool.set_peer_paused(from, progress.declines_batches);
-                self.offer_changes(node, progress.key_change_count);
             }
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
-            // The handshake may need peers whose keys are new.
-            PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
+            PeerMessage::KeyChanges(_) | PeerMessage::Acceptance(_) | PeerMessage::Readiness(_) => {
+            }
             // Nothing may reach the disk before the handshake has judged it. A replica that waits to
             // prune serves its peers.
             _ if self.membership.is_starting()
                 && !is_observer
                 && !(context.environment.awaits_space && is_transfer) => {}
+            PeerMessage::SnapshotSignature(signature) => {
+                self.snapshots.add_signature(context, from, signature)
+            }
+            _ if !context.has_lanes() && !is_transfer => {}
             PeerMessage::EarlyReceipt(message) => {
                 context.early_receipts.handle_message(now, author, message)
             }
@@ -247,27 +267,12 @@ impl Replica {
                 self.history.add_party_copies(context, from, position, requests)
             }
             PeerMessage::Mempool(message) => self.mempool.handle_message(now, author, message),
-            // Retired keys can sign any vote and any certificate of their epochs.
-            PeerMessage::Consensus { epoch, .. }
-                if context.key_history.get_committee().is_retired_epoch(epoch) => {}
+
             PeerMessage::Consensus { epoch, message } => {
                 let received = ReceivedMessage { author, epoch, message, received_at: now };
                 self.epochs.handle_message(context, &mut self.mempool, received)
             }
-            PeerMessage::SnapshotSignature(signature) => {
-                self.snapshots.add_signature(context, from, signature)
-            }
-            PeerMessage::HandoverRequest { height } => {
-                serve_handover_blocks(context, &self.certifier, from, height)
-            }
-            PeerMessage::HandoverBlocks(blocks) => {
-                let (chain, height) =
-                    (&mut self.downloader.header_chain, self.executor.state.height);
-                self.handover_fetch.add_blocks(context, chain, height, blocks)
-            }
-            PeerMessage::UncertifiedHeaders(headers) => {
-                handle_signature_request(context, from, self.snapshots.get_height(), headers)
-            }
+
             PeerMessage::ClockReading(reading) => self.idle.add_reading(context, from, reading),
             PeerMessage::Resume => {
                 context.fetches.expire_requests(now, |peer| peer == from);
@@ -277,17 +282,21 @@ impl Replica {
                 }
             }
             PeerMessage::StartMarkerRequest { nonce } => {
-                let limit = &mut context.peers.get_peer_mut(from).rejoin_limit;
-                if self.membership.is_admitted() && limit.try_pass(now, PEER_DEMAND_INTERVAL) {
+                if self.membership.is_admitted(context)
+                    && context
+                        .peers
+                        .get_peer_mut(from)
+                        .rejoin_limit
+                        .try_pass(now, PEER_DEMAND_INTERVAL)
+                {
                     let marker = context.keyring.sign_value(Rejoin::create_start_marker(nonce));
                     self.mempool.submit_control(now, Control::Rejoin(marker));
                 }
             }
             PeerMessage::Rejoin(rejoin) => {
-                // A key change may grant a later incarnation, and make the record a forgery.
                 let may_carry = rejoin.signer == from
                     && rejoin.value.incarnation <= author.incarnation
-                    && self.membership.is_admitted();
+                    && self.membership.is_admitted(context);
                 if may_carry
                     && context
                         .peers
@@ -341,7 +350,7 @@ impl Replica {
     }
 
     fn handle_connected(&mut self, peer: ReplicaId) {
-        if self.membership.is_starting() {
+        if self.membership.is_starting() || !self.context.has_lanes() {
             return;
         }
         self.mempool.handle_connected(self.context.now, peer);
@@ -368,11 +377,7 @@ impl Replica {
                 self.transfer_server.handle_served(context, peer, id, response, byte_count)
             }
             TaskResult::Coded(result) => self.mempool.handle_coding_result(context.now, result),
-            TaskResult::HeadersSigned(peer, signatures) => {
-                for signature in signatures {
-                    context.send_to_peer(peer, PeerMessage::HeaderSignature(signature));
-                }
-            }
+
             TaskResult::CheckpointWritten => {}
             TaskResult::ReferencesPrefetched(batches, extents) => {
                 self.prefetcher.finish_job();

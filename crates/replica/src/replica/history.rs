@@ -29,7 +29,7 @@ impl Replica {
         if let Some(banks) = self.history.update_refused_banks(context, &state.history) {
             self.mempool.set_refused_banks(banks);
         }
-        if self.membership.is_admitted() && !self.is_behind {
+        if self.membership.is_admitted(context) && !self.is_behind {
             for control in self.history.reporter.create_controls(context, state) {
                 self.mempool.submit_control(context.now, control);
             }

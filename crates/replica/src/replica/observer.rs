@@ -32,7 +32,7 @@ impl Replica {
     /// Handles a message of a `node` outside the committee.
     pub(super) fn handle_observer_message(&mut self, node: NodeId, message: PeerMessage) {
         match message {
-            PeerMessage::Progress(progress) => self.offer_changes(node, progress.key_change_count),
+            PeerMessage::Readiness(readiness) => self.handle_readiness(node, readiness),
             PeerMessage::TransferRequest { id, request } if !self.is_starting() => {
                 self.serve_transfer(node, id, request)
             }
@@ -40,7 +40,8 @@ impl Replica {
         }
     }
 
-    /// Does for an observer what `advance_parts` does for a member.
+    /// Does for an observer, or for a member that has yet to reach its committee, what
+    /// `advance_parts` does for the others.
     pub(super) fn follow_members(&mut self) {
         let has_backlog = self.advance_pipeline();
         self.set_backlog(has_backlog);
@@ -73,7 +74,10 @@ impl Replica {
         self.execute_batches(Arc::new(block.cut.clone()), batches.collect::<Option<_>>()?)
     }
 
-    fn count_live_members(&self, is_counted: impl Fn(&crate::Progress) -> bool) -> usize {
+    pub(super) fn count_live_members(
+        &self,
+        is_counted: impl Fn(&crate::Progress) -> bool,
+    ) -> usize {
         let context = &self.context;
         let members = context.keyring.get_peers().filter(|&id| context.is_peer_live(id));
         let peers = members.map(|id| context.peers.get_peer(id));
@@ -90,7 +94,13 @@ impl Replica {
     pub(super) fn find_observer_problem(&self) -> Option<Problem> {
         let (context, height) = (&self.context, self.certifier.certified_height);
         let threshold = context.get_committee().get_threshold(Threshold::PeerProgress);
-        if self.count_live_members(|_| true) < threshold {
+        if context.get_committee().find_node(context.roster.own_node).is_some() {
+            Some(if context.keyring.has_retired_key() {
+                Problem::RetiredKey
+            } else {
+                Problem::UnknownKey
+            })
+        } else if self.count_live_members(|_| true) < threshold {
             Some(Problem::Unconnected)
         } else if context.environment.is_disk_full {
             Some(Problem::DiskFull)

@@ -16,7 +16,7 @@ pub struct Recovery<'a> {
     store: &'a dyn Store,
     replica: Replica,
     is_snapshot_damaged: bool,
-    /// An observer's batches whose block has not followed yet.
+    /// Without lanes, the batches whose block has not followed yet.
     logged_batches: BTreeMap<BatchId, Arc<Batch>>,
     /// Whether a logged block cannot be executed again.
     is_damaged: bool,
@@ -82,8 +82,12 @@ impl<'a> Recovery<'a> {
             Record::Batch(batch) => {
                 let state = &replica.executor.state;
                 let member = state.members.get(usize::from(batch.id.lane));
-                if member.is_some_and(|member| batch.id.position > member.executed.position) {
-                    match replica.context.is_observer() {
+                // The lanes do not follow the last block of their committee.
+                let is_ending = replica.context.phase == crate::context::CommitteePhase::Ending;
+                if is_ending
+                    || member.is_some_and(|member| batch.id.position > member.executed.position)
+                {
+                    match !replica.context.has_lanes() {
                         true => _ = self.logged_batches.insert(batch.id, batch),
                         false => replica.mempool.restore_batch(batch),
                     }
@@ -115,7 +119,7 @@ impl<'a> Recovery<'a> {
         }
         let cut = Arc::new(block.cut.clone());
         let executed = loop {
-            let executed = match replica.context.is_observer() {
+            let executed = match !replica.context.has_lanes() {
                 true => replica.execute_logged_block(block, &self.logged_batches),
                 false => replica.execute_cut(cut.clone()),
             };

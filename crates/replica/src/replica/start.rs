@@ -28,25 +28,32 @@ impl Replica {
         }
     }
 
+    pub(super) fn find_latest_certificate(&self) -> Option<wulan_types::BlockCertificate> {
+        let snapshot_block = self.snapshots.committed.as_ref().map(|snapshot| &snapshot.block);
+        let certificates =
+            snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
+        certificates.max_by_key(|certificate| certificate.header.height).cloned()
+    }
+
     pub(super) fn answer_handshake(&mut self, author: Author, nonce: Digest) {
+        let certificate = self.find_latest_certificate();
         let (context, state, from) = (&mut self.context, &self.executor.state, author.member);
         let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
         if !limit.try_pass(context.now, HANDSHAKE_INTERVAL / 2) {
             return;
         }
-        let committee = context.get_epoch_committee(state.configuration.epoch);
-        let has_lane = committee.get_key_generation(from) == author.key_generation;
-        let snapshot_block = self.snapshots.committed.as_ref().map(|snapshot| &snapshot.block);
-        let certificates =
-            snapshot_block.into_iter().chain(self.transfer_server.get_latest_certificate());
+
         let answer = HandshakeAnswer {
             nonce,
             batch: self.mempool.get_latest_header(from),
             vote: self.epochs.get_latest_vote(from),
             retained_statements: context.peers.get_peer(from).retained_statements.clone(),
-            executed_position: if has_lane { state.get_member(from).executed.position } else { 0 },
-            certificate: certificates.max_by_key(|certificate| certificate.header.height).cloned(),
-            key_change_count: context.key_history.get_change_count(),
+            executed_position: if context.is_current_member() {
+                state.get_member(from).executed.position
+            } else {
+                0
+            },
+            certificate,
         };
         context.send_to_peer(from, PeerMessage::HandshakeAnswer(Box::new(answer)));
     }
@@ -87,7 +94,7 @@ impl Replica {
 
     /// Starts or stops the own lane, and stops the votes, as the membership requires.
     pub(super) fn apply_membership(&mut self) {
-        self.mempool.set_producing(self.context.now, self.membership.is_admitted());
+        self.mempool.set_producing(self.context.now, self.membership.is_admitted(&self.context));
         if self.membership.is_rejoining() {
             self.epochs.stop_protocols();
         }

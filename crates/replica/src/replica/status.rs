@@ -2,6 +2,7 @@
 
 use wulan_types::{Lifetime, Micros, TipMode};
 
+use crate::context::CommitteePhase;
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::path_probe::list_unprobed_peers;
 use crate::terminal_service::ServiceLevel;
@@ -14,11 +15,15 @@ impl Replica {
         }
         let state = &self.executor.state;
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
+        let epoch =
+            state.configuration.epoch - u64::from(self.context.phase == CommitteePhase::Ending);
         if self.membership.is_starting() {
             ReplicaState::Starting
-        } else if self.membership.is_handshake_pending(state.configuration.epoch) {
+        } else if self.membership.is_handshake_pending(epoch) {
             if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Starting }
-        } else if !voting_epochs.contains(&state.configuration.epoch)
+        } else if !self.context.has_lanes() && !self.membership.is_rejoining() {
+            ReplicaState::CatchingUp
+        } else if !voting_epochs.contains(&epoch)
             || self.membership.is_rejoin_volatile(&self.context, self.snapshots.get_height())
         {
             ReplicaState::Rejoining
@@ -71,8 +76,8 @@ impl Replica {
     }
 
     pub(super) fn observe_members(&mut self) {
-        let certified_tips = match self.context.is_observer() {
-            true => self.executor.state.get_executed_tips(),
+        let certified_tips = match !self.context.has_lanes() {
+            true => vec![Default::default(); self.context.get_committee().get_size()],
             false => self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true),
         };
         let mut health = std::mem::take(&mut self.health);
@@ -83,9 +88,14 @@ impl Replica {
     pub(super) fn create_status(&self, now: Micros) -> ReplicaStatus {
         let (state, context) = (&self.executor.state, &self.context);
         let configuration = state.learner.get_configuration();
-        let (view, leader) = match context.is_observer() {
-            true => (0, configuration.leader_order[0]),
-            false => (self.epochs.get_latest_progress().0, self.epochs.get_designated_leader()),
+        let (view, leader) = match context.phase {
+            CommitteePhase::Current if !context.is_observer() => {
+                (self.epochs.get_latest_progress().0, self.epochs.get_designated_leader())
+            }
+            _ => {
+                let bank = state.seats[usize::from(configuration.leader_order[0])].bank;
+                (0, context.get_committee().find_replica(bank).unwrap_or(0))
+            }
         };
         let own_id = context.keyring.own_id;
         let clock_offsets = compute_clock_offsets(context, now);
@@ -106,9 +116,18 @@ impl Replica {
             (0..).zip(&member_health).filter(|(_, own)| **own == MemberHealth::Healthy);
         let scrub_age_s =
             healthy_ids.map(|(id, _)| inputs.get_claim(id).scrub_age_s).max().unwrap_or(0);
-        let members = (0..).zip(&state.members).map(|(id, member)| {
+        let members = context.get_committee().get_ids().map(|id| {
+            let member = inputs.get_member(id);
             let (peer, committee) = (context.peers.get_peer(id), context.get_committee());
             let (ledger, bank) = (&self.executor.ledger, committee.get_bank(id));
+            // A replica that is behind may not know the bank yet.
+            let get_usage = |lifetime| {
+                ledger
+                    .get_participants()
+                    .find_bank(bank)
+                    .map(|_| ledger.get_reference_usage(bank, lifetime))
+                    .unwrap_or_default()
+            };
             MemberStatus {
                 bank,
                 node_id: committee.get_node(id),
@@ -121,14 +140,16 @@ impl Replica {
                 clock_offset_us: clock_offsets[usize::from(id)],
                 silence_us: if id == own_id { 0 } else { now.saturating_sub(peer.heard_at) },
                 link: context.environment.links.get(usize::from(id)).copied().unwrap_or_default(),
-                archived_height: state.history.get_archived_height(id),
+                archived_height: inputs
+                    .find_state_id(id)
+                    .map_or(0, |id| state.history.get_archived_height(id)),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
                 is_suspended: ledger.is_suspended(bank),
                 offence_count: member.violation_count,
                 supported_rules_version: member.advertised_rules_version,
-                references: ledger.get_reference_usage(bank, Lifetime::Standard),
-                instant_references: ledger.get_reference_usage(bank, Lifetime::Instant),
+                references: get_usage(Lifetime::Standard),
+                instant_references: get_usage(Lifetime::Instant),
             }
         });
         ReplicaStatus {

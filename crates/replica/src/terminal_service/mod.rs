@@ -361,6 +361,19 @@ impl TerminalService {
         expired.into_iter().for_each(|digest| self.refuse_pending(context, digest, Refusal::Busy));
     }
 
+    /// Forgets the pending ones of `requests`, and returns each with the connections that wait for it.
+    pub fn withdraw_requests(
+        &mut self,
+        requests: impl Iterator<Item = Request>,
+    ) -> Vec<(ConnectionId, Request)> {
+        requests
+            .flat_map(|request| {
+                self.take_waiters(&request.digest)
+                    .map(move |connection| (connection, request.clone()))
+            })
+            .collect()
+    }
+
     /// Refuses every pending request as `NotReady`, in order of arrival.
     pub fn refuse_all_pending(&mut self, context: &mut Context) {
         wulan_types::mark_coverage("snapshot_refuses_pending_requests", !self.pending.is_empty());
@@ -487,10 +500,9 @@ impl TerminalService {
             let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;
             Observation::RequestLatency {
                 latency_us: context.now - *arrival_times.select_nth_unstable(index).1,
-                is_refusing: self
-                    .admission
-                    .refused_banks
-                    .contains(context.keyring.get_own_bank().0),
+                is_refusing: context
+                    .own_bank
+                    .is_some_and(|bank| self.admission.refused_banks.contains(bank.0)),
             }
         })
     }

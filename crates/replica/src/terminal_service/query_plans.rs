@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use wulan_types::{
-    Access, CertifiedSummary, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MemberChange,
-    Micros, PageScope, Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND,
-    ServerMessage, Signed, StatementProgress,
+    Access, CertifiedSummary, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, Micros, PageScope,
+    Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND, ServerMessage, Signed,
+    StatementProgress,
 };
 
 use crate::ConnectionId;
@@ -313,7 +313,7 @@ impl TerminalService {
         };
         let changes = context.key_history.get_changes().iter();
         let mut admin_keys = (changes.flat_map(|certified| &certified.change.members))
-            .map(|MemberChange::Update { identity, .. }| identity.admin_key)
+            .filter_map(|member| Some(member.get_identity()?.admin_key))
             .chain(context.genesis.members.get(usize::from(bank)).map(|member| member.admin_key));
         if !admin_keys.any(|key| key == query.terminal) {
             return Err(Refusal::UnknownTerminal);

@@ -57,6 +57,10 @@ impl Ticker {
         self.frame.iter()
     }
 
+    pub fn drop_held_actions(&mut self) {
+        self.frame.clear();
+    }
+
     pub fn observe_event(&mut self, event: &Event) {
         self.work.observe_event(event);
     }

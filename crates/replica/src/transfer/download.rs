@@ -377,7 +377,7 @@ impl Downloader {
                     .zip(batches)
                     .map(|(&(height, index), batch)| {
                         // Another member's shard form would be stored as the own share.
-                        (batch.is_compact() || batch.contains_share(context.keyring.own_id))
+                        (batch.is_compact() || batch.contains_share(context.get_shard_holder()))
                             && self.add_batch(height, index, batch)
                     })
                     .take_while(|&is_valid| is_valid)

@@ -90,6 +90,11 @@ impl Default for HistoryFill {
 }
 
 impl HistoryFill {
+    /// Forgets what the peers have answered.
+    pub fn restart_fill(&mut self) {
+        *self = Self { is_job_running: self.is_job_running, ..Self::default() };
+    }
+
     /// Continues to fetch `gaps`.
     pub fn advance_fill(&mut self, context: &mut Context, gaps: &RangeInclusiveSet<Height>) {
         if self.is_job_running {

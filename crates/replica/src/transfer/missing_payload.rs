@@ -26,8 +26,9 @@ pub(crate) struct MissingPayload {
     /// How many members' shards replace the payload. `None` unless the batch is coded.
     required_shard_count: Option<usize>,
     own_shard_form: Option<Arc<Batch>>,
-    /// The shards that distinct peers have supplied.
+    /// The shards that peers have supplied, and their distinct indexes.
     shards: Vec<Payload>,
+    shard_indexes: ReplicaSet,
 }
 
 /// What a peer's answer adds to a [`MissingPayload`].
@@ -54,6 +55,7 @@ impl MissingPayload {
                 .map(|code| code.get_data_shard_count()),
             own_shard_form: None,
             shards: Vec::new(),
+            shard_indexes: ReplicaSet::default(),
         }
     }
 
@@ -71,6 +73,9 @@ impl MissingPayload {
         missing.request_count = missing.request_digests.len();
         missing.byte_count =
             missing.byte_count / batch.requests.len().max(1) * missing.request_count;
+        if let wulan_types::BatchForm::Shard(index) = batch.get_form() {
+            missing.shard_indexes.insert(index.into());
+        }
         missing.own_shard_form = (!batch.is_compact()).then(|| batch.clone());
         Some(missing).filter(|missing| !missing.request_digests.is_empty())
     }
@@ -105,7 +110,7 @@ impl MissingPayload {
     }
 
     /// Returns whether `payload` is only `peer`'s shard, or `None` if it is invalid. Requiring the
-    /// peer's own index makes the shards of distinct peers distinct.
+    /// peer's own index keeps a faulty peer from using up the index of another.
     fn check_payload(&self, own_id: ReplicaId, peer: ReplicaId, payload: &Payload) -> Option<bool> {
         match (payload, &self.request_digests[..]) {
             (Payload::Batch(batch), []) if batch.id == self.key.batch && !batch.is_compact() => {
@@ -130,7 +135,7 @@ impl MissingPayload {
         }
     }
 
-    /// Adds the only answer of `source`.
+    /// Adds the only answer of a peer with the shard index `source`.
     pub(super) fn add_answer(
         &mut self,
         own_id: ReplicaId,
@@ -142,6 +147,9 @@ impl MissingPayload {
         };
         if !is_shard {
             self.shards.clear();
+        } else if !self.shard_indexes.insert(source) {
+            // Banks that joined later share the indexes of others.
+            return Progress::Invalid;
         }
         self.shards.insert(0, payload);
         if is_shard && self.count_missing_answers() > 0 {

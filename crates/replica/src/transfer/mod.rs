@@ -25,7 +25,7 @@ pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
-pub(crate) use responses::read_response;
+pub(crate) use responses::{Requester, read_response};
 pub(crate) use scheduler::{
     FetchKind, FetchScheduler, FetchTag, take_expired_requests, take_request,
 };

@@ -300,8 +300,9 @@ impl<T> PayloadFetcher<T> {
             let Some(item) = fetch.items.get_mut(&index) else { continue };
             let payload_bytes = payload.as_ref().map_or(0, Payload::count_bytes);
             let is_absent = payload.is_none() && !is_refusal;
+            let shard_index = context.get_committee().get_shard_index(from);
             let add_answer =
-                |payload| item.missing.add_answer(context.keyring.own_id, from, payload);
+                |payload| item.missing.add_answer(context.get_shard_holder(), shard_index, payload);
             // The timeout has counted a late response as a failure.
             match payload.map_or(Progress::Invalid, add_answer) {
                 Progress::Invalid => {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_storage::Store;
 use wulan_storage::history::ReadError;
-use wulan_types::{Batch, Block, BlockCertificate, NO_REPLICA, NodeId, Payload, ReplicaId};
+use wulan_types::{Batch, Block, BlockCertificate, NodeId, Payload, ReplicaId};
 
 use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
@@ -102,11 +102,20 @@ fn read_payload(
     Some((batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count))
 }
 
+/// The node that has sent a request.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Requester {
+    pub node: NodeId,
+    pub is_observer: bool,
+    /// Selects its shards.
+    pub holder: u16,
+}
+
 /// Returns the response to `request`, and the bytes read for it.
 pub(crate) fn read_response(
     store: &dyn Store,
     recent_blocks: &RecentBlocks,
-    (node, peer): (NodeId, ReplicaId),
+    Requester { node, is_observer, holder: peer }: Requester,
     request: TransferRequest,
 ) -> (TransferResponse, usize) {
     match request {
@@ -137,7 +146,7 @@ pub(crate) fn read_response(
                     let batch = store.read_batch(height, &id).ok()?;
                     let size = batch.get_bytes().len();
                     let is_compact = !batch.get_assigned_form(peer).contains_form(batch.get_form())
-                        || (peer == NO_REPLICA && batch.is_coded());
+                        || (is_observer && batch.is_coded());
                     let form = if is_compact { batch.create_compact_form()?.into() } else { batch };
                     let byte_count = form.get_bytes().len().max(size / READ_COST_DIVISOR);
                     Some((form, byte_count))
@@ -203,7 +212,7 @@ mod tests {
             let key = PayloadKey { height, batch: batch.id, request_indexes: vec![] };
             let request = TransferRequest::Payloads(vec![key]);
             let (TransferResponse::Payloads(payloads), _) =
-                read_response(&*store, &RecentBlocks::default(), (0, 0), request)
+                read_response(&*store, &RecentBlocks::default(), Requester::default(), request)
             else {
                 panic!("the response has another kind")
             };

@@ -120,6 +120,12 @@ impl FetchScheduler {
         }
     }
 
+    /// Forgets all peers and requests, for a committee of `replica_count`.
+    pub fn reset_peers(&mut self, replica_count: usize) {
+        self.peers.reset_peers(replica_count);
+        (self.in_flight, self.timed_out, self.backoffs) = Default::default();
+    }
+
     pub fn set_background_rate(&mut self, bytes_per_s: u64, min_bytes_per_s: u64) {
         self.background_window_bytes = (bytes_per_s / (SECOND / BACKGROUND_WINDOW)) as usize;
         self.background_request_bytes = MAX_BACKGROUND_BYTES

@@ -5,9 +5,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros,
-    NO_REPLICA, NodeId, Recipients, SECOND, SnapshotCertificate, compute_cost,
-    estimate_shard_record_bytes,
+    Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros, NodeId,
+    Recipients, SECOND, SnapshotCertificate, compute_cost, estimate_shard_record_bytes,
 };
 
 use super::responses::create_metadata;
@@ -220,7 +219,8 @@ impl TransferServer {
                 let recent_blocks = sources.recent_blocks.clone();
                 return context.run_task(Task::Serve {
                     peer,
-                    member: context.roster.find_member(peer).unwrap_or(NO_REPLICA),
+                    is_observer: context.roster.find_member(peer).is_none(),
+                    holder: context.roster.get_shard_holder(peer),
                     id,
                     request,
                     recent_blocks,

@@ -41,12 +41,6 @@ struct Fetch {
     progressed_at: Micros,
     lease_at: Micros,
     is_installing: bool,
-    /// Its keys were not known to be retired at the start, so one peer's offer sufficed.
-    had_current_keys: bool,
-}
-
-fn has_current_keys(context: &Context, certificate: &SnapshotCertificate) -> bool {
-    !context.get_committee().is_retired_epoch(certificate.block.header.epoch)
 }
 
 impl Fetch {
@@ -100,6 +94,13 @@ impl SnapshotFetch {
             if self.is_stalled { certifier.certified_height } else { self.executed_height };
     }
 
+    /// Ends a fetch that the keys or the offers of the previous committee have justified.
+    pub fn restart_fetch(&mut self) {
+        self.fetch.take_if(|fetch| !fetch.is_installing);
+        self.fetch.iter_mut().for_each(|fetch| fetch.confirmed_at = Tally::default());
+        self.retired_offers = Tally::default();
+    }
+
     pub fn is_installing(&self) -> bool {
         self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
     }
@@ -142,10 +143,9 @@ impl SnapshotFetch {
         self.fetch.take_if(|fetch| {
             let is_stalled =
                 now >= fetch.progressed_at + 2 * STALL_TIMEOUT && !fetch.is_available(context);
-            let is_retired =
-                fetch.had_current_keys && !has_current_keys(context, &fetch.certificate);
+
             let is_obsolete = fetch.certificate.manifest.height <= known_height;
-            !fetch.is_installing && (is_obsolete || is_stalled || is_retired)
+            !fetch.is_installing && (is_obsolete || is_stalled)
         });
         if self.fetch.as_ref().is_none_or(|fetch| fetch.is_replaceable(context)) {
             let height = self.get_height().unwrap_or(known_height);
@@ -197,7 +197,7 @@ impl SnapshotFetch {
             context.peers.select_peers(|peer| heights.contains(&peer.progress.snapshot_height));
         // A snapshot of retired keys needs f + 1 offers, so every peer that has one is asked.
         let retired_holders = context.peers.select_peers(|peer| {
-            peer.progress.snapshot_height < context.get_committee().get_first_height()
+            peer.progress.snapshot_height < context.get_committee().get_first_height() - 1
         });
         while let Some(peer) = choose_peer(context, FetchKind::SnapshotCertificate, peers) {
             self.inquire_at = context.now + INQUIRY_INTERVAL;
@@ -235,8 +235,10 @@ impl SnapshotFetch {
         match response {
             TransferResponse::SnapshotCertificate(certificate)
                 if certificate.manifest.height > self.known_height
-                    && certificate.verify_signatures(context.get_committee()) =>
+                    && let Some(signers) = certificate.find_signers(context.get_committee()) =>
             {
+                let has_current_keys =
+                    signers.get_change_count() == context.key_history.get_change_count();
                 context.fetches.record_result(now, FetchKind::SnapshotCertificate, from, true);
                 // A short gap is cheaper to execute, and leaves no history to fill.
                 let ledger_time = certificate.block.header.ledger_time;
@@ -254,7 +256,7 @@ impl SnapshotFetch {
                         ledger_time.saturating_sub(fetch.certificate.block.header.ledger_time);
                     fetch.is_replaceable(context) && age / 2 >= interval.max(1)
                 };
-                if self.record_offer(context, author, &certificate)
+                if (has_current_keys || self.record_offer(context, author, &certificate))
                     && is_worthwhile
                     && self.fetch.as_ref().is_none_or(is_deleted)
                 {
@@ -273,9 +275,6 @@ impl SnapshotFetch {
         author: Author,
         certificate: &SnapshotCertificate,
     ) -> bool {
-        if has_current_keys(context, certificate) {
-            return true;
-        }
         let generations = &context.generations;
         let digest = certificate.manifest.compute_digest(&context.get_committee().cluster_id);
         self.retired_offers.set_statement(generations, author, digest);
@@ -312,7 +311,6 @@ impl SnapshotFetch {
         context.fetches.forget_refusals(FetchKind::Chunks);
         context.run_task(Task::LinkChunks(certificate.clone()));
         self.fetch = Some(Fetch {
-            had_current_keys: has_current_keys(context, &certificate),
             certificate,
             download: None,
             confirmed_at: Tally::default(),

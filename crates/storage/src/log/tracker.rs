@@ -128,10 +128,7 @@ impl Tracker {
         snapshot: &SnapshotManifest,
         end_position: Location,
     ) -> Checkpoint {
-        let covered = self.batches.extract_if(.., |id, _| {
-            let executed = snapshot.lane_positions.get(usize::from(id.lane));
-            executed.is_none_or(|&executed| id.position <= executed)
-        });
+        let covered = self.batches.extract_if(.., |id, _| snapshot.covers_batch(id));
         let mut skipped_batches: Vec<_> = covered.map(|(_, batch)| batch).collect();
         let skipped_blocks = self.blocks.extract_if(..=snapshot.height, |_, _| true);
         skipped_batches.extend(skipped_blocks.flat_map(|(_, pending)| pending.batches));

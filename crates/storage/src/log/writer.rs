@@ -104,7 +104,8 @@ impl LogWriter {
         for record in records {
             self.push_record(record)?;
             self.appended_count += 1;
-            let is_lazy = matches!(record, Record::Certificate(_));
+            // A handover waits for the certificate of its block, which decides and ends an epoch.
+            let is_lazy = matches!(record, Record::Certificate(own) if !(own.header.ends_epoch && own.header.decision_digest.is_some()));
             let urgency = if is_lazy { SyncUrgency::Lazy } else { SyncUrgency::Immediate };
             self.sync_urgency = self.sync_urgency.max(Some(urgency));
             let group = &self.active.group;

@@ -102,7 +102,11 @@ impl TestCluster {
         let create_candidate = |index| Keyring {
             committee: self.committee.clone(),
             own_id,
-            signer: self.create_signer("signing", own_id, index),
+            signer: self.create_signer(
+                "signing",
+                self.committee.seats.get(usize::from(own_id)).map_or(own_id, |seat| seat.node),
+                index,
+            ),
         };
         let mut successors = (1..=self.committee.get_change_count()).map(create_candidate);
         successors.find(Keyring::has_current_key).unwrap_or_else(|| create_candidate(0))

@@ -22,9 +22,9 @@ const TRANSIENT_CODES: [i32; 2] = [4, 5];
 
 pub(super) struct Operator<'a> {
     plan: &'a Plan,
-    directory: PathBuf,
+    pub directory: PathBuf,
     /// The member with the fewest faults.
-    member: ReplicaId,
+    pub member: ReplicaId,
 }
 
 impl<'a> Operator<'a> {
@@ -42,7 +42,7 @@ impl<'a> Operator<'a> {
     }
 
     /// Runs `wulan ARGUMENTS` with the admin key of `bank`, and returns its result.
-    async fn run_command(&self, bank: ReplicaId, arguments: &str) -> Result<Value> {
+    pub async fn run_command(&self, bank: ReplicaId, arguments: &str) -> Result<Value> {
         let deadline = get_unix_time() + STEP_TIMEOUT;
         let mut command = tokio::process::Command::new(std::env::current_exe()?);
         command.arg("--json").args(arguments.split(' ')).current_dir(&self.directory);
@@ -69,19 +69,31 @@ impl<'a> Operator<'a> {
         }
     }
 
-    /// Returns the closing height.
-    pub async fn close_day(&self, day: Day) -> Result<Height> {
-        let proposal = format!("close-{day}.json");
-        let arguments = format!("admin propose close-day --day {day} --output {proposal}");
-        self.run_command(self.member, &arguments).await?;
+    /// Proposes `action` in the file `NAME.json`, has `banks` approve it, and submits it.
+    pub async fn submit_proposal(
+        &self,
+        name: &str,
+        action: &str,
+        banks: impl IntoIterator<Item = ReplicaId>,
+    ) -> Result<()> {
+        let proposal = format!("{name}.json");
+        self.run_command(self.member, &format!("admin propose {action} --output {proposal}"))
+            .await?;
         let mut submission = format!("admin submit {proposal}");
-        for bank in 0..Threshold::Consent.get_size(self.plan.scenario.replicas) as ReplicaId {
+        for bank in banks {
             let approval = format!("{bank}/{proposal}");
             self.run_command(bank, &format!("admin approve {proposal} --output {approval}"))
                 .await?;
             submission += &format!(" {approval}");
         }
-        self.run_command(self.member, &submission).await?;
+        self.run_command(self.member, &submission).await.map(drop)
+    }
+
+    /// Returns the closing height.
+    pub async fn close_day(&self, day: Day) -> Result<Height> {
+        let banks = 0..Threshold::Consent.get_size(self.plan.scenario.replicas) as ReplicaId;
+        self.submit_proposal(&format!("close-{day}"), &format!("close-day --day {day}"), banks)
+            .await?;
         let positions =
             self.run_command(self.member, &format!("net-positions --day {day}")).await?;
         get_number(&positions, "/height")

@@ -3,6 +3,7 @@
 mod archives;
 mod audit;
 mod commands;
+mod members;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use wulan_types::{Day, Micros, ReplicaId, SECOND};
 use self::archives::Archives;
 use self::audit::FollowingAudit;
 use self::commands::Operator;
+pub(super) use self::members::supervise_changes;
 use super::load_process::LoadSchedule;
 use super::plan::Plan;
 use crate::clock::sleep_until;

@@ -1,4 +1,4 @@
-//! Samples changes of keys and addresses, and incidents that may coincide with them.
+//! Samples changes of members, keys and addresses, and incidents that may coincide with them.
 
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -7,7 +7,9 @@ use wulan_types::{MILLISECOND, VoteKind, get_fault_bound};
 use super::PlanSampler;
 use crate::scenario::{FaultKind, FaultTargets};
 use crate::simulation::event_loop::CHECK_INTERVAL;
-use crate::simulation::{ChangeKind, Disruption, DisruptionKind, NEVER, PlannedChange, Traffic};
+use crate::simulation::{
+    ChangeKind, Disruption, DisruptionKind, NEVER, Plan, PlannedChange, Traffic,
+};
 
 impl PlanSampler {
     /// Any member moves or rotates its keys. Those of a Byzantine member count as stolen.
@@ -33,6 +35,50 @@ impl PlanSampler {
         }
         changes.sort_by_key(|change| change.start);
         changes
+    }
+
+    /// Removes members of a committee that can spare them, and admits most of them again.
+    pub(super) fn add_seat_changes(&mut self, plan: &mut Plan) {
+        let has_theft = plan.changes.iter().any(|change| change.kind == ChangeKind::Theft);
+        if has_theft
+            || plan.adversary.is_some()
+            || !plan.twins.is_empty()
+            || plan.parameters.rules_version != Some(wulan_types::LATEST_RULES_VERSION)
+        {
+            return;
+        }
+        let mut banks = self.sample_replicas(self.replica_count);
+        banks.retain(|&bank| plan.changes.iter().all(|change| change.bank != bank));
+        let mut member_count = self.replica_count;
+        for bank in banks.into_iter().take(self.choose_item(&[1, 2, 3])) {
+            let is_faulty = self.faulty.contains(&bank);
+            // The removals may execute in any order.
+            let fault_count =
+                self.faulty.len() - usize::from(is_faulty && member_count == self.replica_count);
+            // The bounds of a stable network are checked for the genesis members.
+            let may_stay_out = plan.stable_duration_us.is_none();
+            if member_count == 4
+                || fault_count > get_fault_bound(member_count - 1)
+                || (is_faulty && !may_stay_out)
+            {
+                continue;
+            }
+            member_count -= 1;
+            let any_start = self.rng.random_range(0..self.duration);
+            let start = plan
+                .disruptions
+                .choose(&mut self.rng)
+                .map_or(any_start, |disruption| disruption.start);
+            let start = self
+                .choose_item(&[any_start, start.saturating_sub(CHECK_INTERVAL)])
+                .min(self.duration);
+            plan.changes.push(PlannedChange { start, bank, kind: ChangeKind::Removal });
+            if !is_faulty && (!may_stay_out || self.rng.random_bool(0.6)) {
+                let start = self.rng.random_range(start..=self.duration);
+                plan.changes.push(PlannedChange { start, bank, kind: ChangeKind::Admission });
+            }
+        }
+        plan.changes.sort_by_key(|change| change.start);
     }
 
     /// Adds faults with a common cause, which independent times would rarely combine. Some replicas

@@ -62,6 +62,11 @@ impl<'a> Audit<'a> {
         self.directories[index].get_or_init(open_directory).as_deref()
     }
 
+    /// An observer need not store shares.
+    pub fn is_member(&self, index: MachineIndex) -> bool {
+        self.machines[index].find_member_index().is_some()
+    }
+
     /// Lists what the disk of `index` lacks of `expected`.
     pub fn list_missing_parts<'b>(
         &self,
@@ -97,7 +102,7 @@ impl<'a> Audit<'a> {
         let Some(directory) = self.unsynced_directories[index].get_or_init(open_directory) else {
             return true;
         };
-        let bank = committee.get_bank(self.machines[index].id);
+        let bank = wulan_types::BankId(self.machines[index].id);
         let own_entries = expected.block.entries.iter().filter(|entry| entry.has_request_for(bank));
         let own_digests = Vec::from_iter(own_entries.map(|entry| entry.request_digest));
         let own_requests = directory.read_requests(&expected.block, &own_digests);

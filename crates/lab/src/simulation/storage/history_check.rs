@@ -63,8 +63,15 @@ pub struct HistoryCheck {
     pub missing_part: Option<String>,
 }
 
+fn find_health(status: &ReplicaStatus, index: MachineIndex) -> Option<&MemberHealth> {
+    status
+        .member_health
+        .get(status.members.iter().position(|member| usize::from(member.node_id) == index)?)
+}
+
 fn is_healthy(status: &ReplicaStatus, index: MachineIndex) -> bool {
-    matches!(status.member_health[index], MemberHealth::Healthy | MemberHealth::RepairPending)
+    find_health(status, index)
+        .is_some_and(|health| matches!(health, MemberHealth::Healthy | MemberHealth::RepairPending))
 }
 
 impl HistoryCheck {
@@ -101,11 +108,16 @@ impl HistoryCheck {
             self.optional_heights
                 .extend(history.excluded_heights.iter().map(HeightRange::get_heights));
         }
-        for (id, member) in statuses.iter().flat_map(|status| (0..).zip(&status.members)) {
+        for member in statuses.iter().flat_map(|status| &status.members) {
             if member.archived_height > 0 {
-                self.attesting_members.insert(id);
+                self.attesting_members.insert(member.node_id);
             }
         }
+        // A member that returns starts a new archive.
+        let observers = machines
+            .iter()
+            .filter(|own| own.process.is_some() && own.find_member_index().is_none());
+        observers.for_each(|machine| self.attesting_members.remove(machine.id));
         statuses
     }
 
@@ -192,11 +204,12 @@ impl HistoryCheck {
                 overdue_indexes.push(index);
             }
         }
-        for status in statuses {
+        for status in statuses.iter().filter(|own| find_health(own, own.node_id.into()).is_some()) {
             let (observer, margin) = (status.node_id, status.fault_margin);
             // Until the healing, a peer's claims may be delayed without a bound.
             let is_known = |&&index: &&usize| {
-                index == usize::from(observer) || healed_duration > STATUS_TIMEOUT
+                (index == usize::from(observer) || healed_duration > STATUS_TIMEOUT)
+                    && find_health(status, index).is_some()
             };
             let indexes = Vec::from_iter(overdue_indexes.iter().filter(is_known));
             require!(
@@ -327,7 +340,9 @@ impl HistoryCheck {
                 MissingPart::Block => {
                     height > self.unprotected_height || audit.has_block_source(expected, true)
                 }
-                MissingPart::Share(batch) => audit.is_decodable(height, batch, true),
+                MissingPart::Share(batch) => {
+                    audit.is_member(index) && audit.is_decodable(height, batch, true)
+                }
             };
             if let Some(part) =
                 audit.list_missing_parts(index, expected).into_iter().find(is_required)

@@ -90,8 +90,9 @@ impl PruningCheck {
             "which is {age} µs old, under a retention of {:?} s",
             self.min_duration_s
         );
-        let members = &machines[..invariants.get_committee().get_size()];
-        let quorum = (members.len() + get_fault_bound(members.len())) / 2 + 1;
+        let (members, member_count) =
+            (&machines[..invariants.suspected_at.len()], invariants.get_min_member_count());
+        let quorum = (member_count + get_fault_bound(member_count)) / 2 + 1;
         let may_have_attested = |machine: &&Machine| {
             machine.archive.has_held_height(height) || invariants.has_been_faulty(machine.id)
         };

@@ -69,8 +69,7 @@ impl Subject {
             PeerMessage::Consensus { epoch, message: Fetch { slot, .. } } => {
                 (self.epoch, self.slot) = (epoch, slot)
             }
-            PeerMessage::HandoverRequest { height }
-            | PeerMessage::TransferRequest {
+            PeerMessage::TransferRequest {
                 request:
                     TransferRequest::Metadata { first_height: height, .. }
                     | TransferRequest::Headers { last_height: height, .. },

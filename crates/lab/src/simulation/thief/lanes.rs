@@ -8,8 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::PeerMessage;
 use wulan_types::{
-    AccountId, BankId, Batch, Control, Digest, Evidence, MemberChange, Operation, Tip, Vote,
-    VoteKind,
+    AccountId, BankId, Batch, Control, Digest, Evidence, Operation, Tip, Vote, VoteKind,
 };
 
 use super::forger::{FORGED_POSITION_STRIDE, Forger, Subject, create_keyring};
@@ -114,7 +113,8 @@ fn create_valid_batch(forger: &Forger, rng: &mut ChaCha8Rng, parent: Tip) -> Bat
 fn forge_evidence(forger: &Forger, rng: &mut ChaCha8Rng) -> Option<Evidence> {
     let invariants = &forger.world.invariants;
     let (_, change) = invariants.key_changes.choose(rng)?;
-    let &MemberChange::Update { bank: member, lane_position, .. } = change.members.choose(rng)?;
+    let (member, lane_position) =
+        (change.members.choose(rng)?.get_bank(), change.get_lane_position());
     let index = invariants.get_key_index(member.0, change.number as usize).checked_sub(1)?;
     let key = Some(MemberKey { member: member.0, index }).filter(|&key| forger.holds_key(key))?;
     let keyring = create_keyring(forger.world, key);

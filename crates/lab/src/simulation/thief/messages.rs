@@ -15,8 +15,8 @@ use wulan_replica::{
     TransferResponse, TransferResponseKind,
 };
 use wulan_types::{
-    BatchId, BlockHeader, CertifiedChange, ClockReading, Cut, Digest, KeyChange, Payload, Rejoin,
-    Signable, SnapshotCertificate, SnapshotManifest, VoteKind,
+    Acceptance, BatchId, BlockHeader, CertifiedChange, ClockReading, Cut, Digest, KeyChange,
+    Payload, Rejoin, Signable, SnapshotCertificate, SnapshotManifest, VoteKind,
 };
 
 use super::forger::Forger;
@@ -62,7 +62,7 @@ impl Kind {
                 Self::Consensus(ConsensusKind::Proposal)
             }
             PeerMessage::HandshakeRequest { .. } => Self::Peer(PeerMessageKind::HandshakeAnswer),
-            PeerMessage::HandoverRequest { .. } => Self::Peer(PeerMessageKind::HandoverBlocks),
+
             PeerMessage::TransferRequest { request, .. } => Self::Response(match request {
                 TransferRequest::Metadata { .. } => TransferResponseKind::Metadata,
                 TransferRequest::Headers { .. } => TransferResponseKind::Headers,
@@ -150,7 +150,6 @@ impl Forger<'_> {
                 retained_statements: Vec::new(),
                 executed_position: u64::MAX,
                 certificate: None,
-                key_change_count,
             })),
             Variant::EarlyReceipt => PeerMessage::EarlyReceipt(match rng.random_range(0..3) {
                 0 => wulan_replica::EarlyReceiptMessage::Key(rng.random()),
@@ -180,17 +179,34 @@ impl Forger<'_> {
                 keyring.sign_value(ClockReading { batch_timestamp: 0, timestamp: 2 * unix_time }),
             ),
             Variant::KeyChanges => {
-                PeerMessage::KeyChanges(vec![self.forge_change(key_change_count)])
+                let change = self
+                    .world
+                    .find_certified_change()
+                    .filter(|_| rng.random())
+                    .unwrap_or_else(|| self.forge_change(key_change_count));
+                let header = &change.certificate.header;
+                PeerMessage::KeyChanges(Box::new(wulan_replica::ChangeOffer {
+                    acceptances: self.collect_signatures(header.epoch + 1, |_| Acceptance(header)),
+                    certificate: rng
+                        .random_bool(0.5)
+                        .then(|| self.forge_certificate(header.height + 1, &Cut::default())),
+                    changes: vec![change],
+                }))
             }
-            Variant::HandoverRequest => PeerMessage::HandoverRequest { height: height - 1 },
-            Variant::UncertifiedHeaders => {
-                let change = self.world.invariants.key_changes.last();
-                PeerMessage::UncertifiedHeaders(
-                    self.forge_headers(change.map_or(height, |change| change.0), rng),
-                )
+            Variant::Acceptance => {
+                let header = self
+                    .world
+                    .find_certified_change()
+                    .map_or_else(forge_header, |change| change.certificate.header);
+                PeerMessage::Acceptance(self.sign_at_height(&Acceptance(&header)).signature)
             }
-            Variant::HandoverBlocks => {
-                PeerMessage::HandoverBlocks(vec![(forge_header(), Cut::default())])
+            Variant::Readiness => {
+                let value =
+                    wulan_types::Readiness { node: keyring.own_id, ledger_time: unix_time, nonce };
+                PeerMessage::Readiness(Box::new(wulan_types::SignedReadiness {
+                    signature: self.sign_at_height(&value).signature,
+                    value,
+                }))
             }
         })
     }
@@ -363,6 +379,6 @@ impl Forger<'_> {
         header.decision_digest = Some(change.compute_decision_digest(&record_digest));
         header.ends_epoch = true;
         certificate.signatures = self.collect_signatures(header.epoch, |_| header.clone());
-        CertifiedChange { change, record_digest, certificate }
+        CertifiedChange { change, record_digest, certificate, acceptances: Vec::new() }
     }
 }

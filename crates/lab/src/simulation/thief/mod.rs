@@ -143,7 +143,10 @@ impl Thief {
         keys.extend(controlled.map(|own| MemberKey { member: own.id, index: own.key_index }));
         keys.sort();
         keys.dedup();
-        keys.retain(|&key| !list_receivers(world, key).is_empty());
+        // Its forgeries name members by their indexes in the genesis.
+        keys.retain(|&key| {
+            !world.invariants.has_changed_seats() && !list_receivers(world, key).is_empty()
+        });
         let previous_keys = std::mem::replace(&mut self.active_keys, keys.clone());
         self.lane_writer.retain_keys(&keys);
         keys.retain(|key| !previous_keys.contains(key));
@@ -166,7 +169,7 @@ impl Thief {
         to: &Recipients,
         message: &PeerMessage,
     ) -> bool {
-        if self.active_keys.is_empty() {
+        if self.active_keys.is_empty() || world.invariants.has_changed_seats() {
             return true;
         }
         let machine = &world.machines[index];
@@ -246,6 +249,7 @@ impl Thief {
             let event = ProcessEvent::Deliver {
                 from,
                 key_generation: key.index,
+                committee_tag: world.get_committee_tag(receiver),
                 message: Rc::clone(&message),
                 departs_at,
             };

@@ -41,7 +41,9 @@ impl ChainState {
             && !expected.is_empty()
             && change.members.len() == expected.len()
             && change.members.iter().zip(expected).all(|(member, ((index, old), new))| {
-                let MemberChange::Update { bank, identity, lane_position } = member;
+                let MemberChange::Update { bank, identity, lane_position } = member else {
+                    return false;
+                };
                 (usize::from(*bank), identity) == (index, &new.identity)
                     && (*lane_position == 0) == (old.signing_key == identity.signing_key)
                     && *lane_position < super::VERSION_3_LANE_POSITION

@@ -105,7 +105,8 @@ impl ChainState {
         }
         if let Some(change) = decision.get_key_change() {
             self.key_change_count = change.number;
-            for MemberChange::Update { bank, identity, .. } in &change.members {
+            for member in &change.members {
+                let MemberChange::Update { bank, identity, .. } = member else { continue };
                 self.identities[usize::from(*bank)].clone_from(identity);
             }
         }

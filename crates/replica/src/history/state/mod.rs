@@ -204,6 +204,15 @@ impl HistoryState {
         self.compute_usage_limit().map(list_banks).unwrap_or_default()
     }
 
+    /// Gives each member the records of its previous index in `ids`.
+    pub fn reorder_members(&mut self, ids: &[Option<ReplicaId>]) {
+        let get_member = |id: &Option<ReplicaId>| {
+            id.map(|id| self.members[usize::from(id)].clone()).unwrap_or_default()
+        };
+        self.members = ids.iter().map(get_member).collect();
+        self.usage.reorder_lanes(ids);
+    }
+
     pub fn set_archived_height(&mut self, member: ReplicaId, height: Height) {
         let member = &mut self.members[usize::from(member)];
         member.archived_height = height;

@@ -82,6 +82,23 @@ impl Usage {
         add_bytes(&mut self.get_open_period().bank_bytes, (bank, lane), byte_count);
     }
 
+    /// The bytes of the lanes that `ids` lacks still count, as those of `NO_REPLICA`.
+    pub fn reorder_lanes(&mut self, ids: &[Option<ReplicaId>]) {
+        let convert_lane = |lane| {
+            ids.iter()
+                .position(|&id| id == Some(lane))
+                .map_or(wulan_types::NO_REPLICA, |index| index as ReplicaId)
+        };
+        for period in self.0.iter_mut().map(Arc::make_mut) {
+            for (lane, count) in std::mem::take(&mut period.lane_bytes) {
+                add_bytes(&mut period.lane_bytes, convert_lane(lane), count);
+            }
+            for ((bank, lane), count) in std::mem::take(&mut period.bank_bytes) {
+                add_bytes(&mut period.bank_bytes, (bank, convert_lane(lane)), count);
+            }
+        }
+    }
+
     pub fn start_period(&mut self) {
         let count_pair =
             |&index: &usize| self.0[index - 1].count_bytes() + self.0[index].count_bytes();

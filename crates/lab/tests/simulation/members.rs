@@ -1,0 +1,129 @@
+//! Members that leave the committee and enter it under load.
+
+use wulan_lab::scenario::FaultKind;
+use wulan_lab::simulation::ChangeKind::{Admission, Removal, Rotation};
+use wulan_lab::simulation::{DisruptionKind, NEVER, RunOutcome, Traffic};
+use wulan_replica::PeerMessage;
+use wulan_types::*;
+
+use crate::key_changes::{add_changes, count_changes};
+use crate::support::*;
+
+#[track_caller]
+fn assert_members(outcome: &RunOutcome, expected: &[ReplicaId]) {
+    for status in &outcome.statuses {
+        assert_eq!(Vec::from_iter(status.members.iter().map(|member| member.bank.0)), expected);
+    }
+}
+
+/// Every remaining member gets another index, twice.
+#[test]
+fn leader_leaves_and_returns_under_every_protocol_and_replication_mode() {
+    for (protocol, replication) in
+        ProtocolKind::ALL.into_iter().zip(Replication::ALL.into_iter().cycle())
+    {
+        let mut plan = create_plan(5, Policy::FixedWith(protocol, replication), 3 * SECOND);
+        plan.scenario.request_bytes = 1_024;
+        add_changes(&mut plan, &[(300, 0, Removal), (800, 0, Admission), (2_400, 1, Removal)]);
+        assert_members(&run_checked(&plan), &[0, 2, 3, 4]);
+    }
+}
+
+#[test]
+fn crashed_members_are_removed_and_the_rest_tolerate_another_fault() {
+    let mut plan = create_plan(7, Policy::Learned, 3 * SECOND);
+    add_disruption(&mut plan, 1..NEVER, create_fault(FaultKind::Crash, &[1, 4]));
+    add_changes(&mut plan, &[(300, 1, Removal), (300, 4, Removal), (1_200, 6, Rotation)]);
+    add_disruption(&mut plan, 2_500 * MILLISECOND..NEVER, create_fault(FaultKind::Crash, &[0]));
+    assert_members(&run_checked(&plan), &[0, 2, 3, 5, 6]);
+}
+
+#[test]
+fn candidate_takes_no_seat_before_it_has_caught_up() {
+    let mut plan = create_plan(5, Policy::Fixed(ProtocolKind::Pbft), 4 * SECOND);
+    plan.parameters.snapshot_interval_us = 200 * MILLISECOND;
+    add_disruption(&mut plan, 700 * MILLISECOND..3 * SECOND, create_fault(FaultKind::Wipe, &[2]));
+    add_changes(&mut plan, &[(300, 2, Removal), (800, 2, Admission)]);
+    let outcome = run_scripted(&plan, |transit| {
+        let is_member = transit.keys.committee.find_node(2).is_some();
+        assert!(!is_member || !(SECOND..3 * SECOND).contains(&transit.time));
+    });
+    assert_members(&outcome, &[0, 1, 2, 3, 4]);
+}
+
+#[test]
+fn power_loss_of_all_replicas_at_any_moment_of_a_removal_loses_nothing() {
+    for delay_ms in (0..160).step_by(10) {
+        let mut plan = create_plan(5, Policy::Rotate, SECOND);
+        plan.parameters.snapshot_interval_us = 100 * MILLISECOND;
+        let (start, replicas) = ((300 + delay_ms) * MILLISECOND, (0..5).collect());
+        add_disruption(
+            &mut plan,
+            start..start + 50 * MILLISECOND,
+            DisruptionKind::PowerLoss { replicas },
+        );
+        add_changes(&mut plan, &[(300, 1, Removal), (300, 1, Admission)]);
+        assert_eq!(count_changes(&run_checked(&plan)), 2);
+    }
+}
+
+/// Replica 4 returns to a committee in which no member has its former index.
+#[test]
+fn returning_replica_follows_several_committees_by_blocks_or_by_a_snapshot() {
+    for fault in [FaultKind::Crash, FaultKind::Wipe] {
+        for snapshot_interval_us in [15 * SECOND, 200 * MILLISECOND] {
+            let mut plan = create_plan(
+                7,
+                Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded),
+                4 * SECOND,
+            );
+            (plan.parameters.snapshot_interval_us, plan.scenario.request_bytes) =
+                (snapshot_interval_us, 1_024);
+            add_disruption(&mut plan, 1..3_500 * MILLISECOND, create_fault(fault, &[4]));
+            add_changes(
+                &mut plan,
+                &[(300, 0, Removal), (600, 1, Removal), (900, 1, Admission), (2_400, 2, Removal)],
+            );
+            assert_members(&run_checked(&plan), &[1, 3, 4, 5, 6]);
+        }
+    }
+}
+
+/// Member 0 learns of no acceptance, and loses its disk after the others have moved on.
+#[test]
+fn member_that_stays_in_the_old_committee_signs_nothing_that_conflicts() {
+    let mut plan = create_plan(5, Policy::Fixed(ProtocolKind::Pbft), 3 * SECOND);
+    add_disruption(
+        &mut plan,
+        1..2 * SECOND,
+        create_partition(&[1, 2, 3, 4], &[0], Traffic::Acceptances),
+    );
+    add_disruption(
+        &mut plan,
+        SECOND..SECOND + 100 * MILLISECOND,
+        create_fault(FaultKind::Wipe, &[0]),
+    );
+    add_changes(&mut plan, &[(300, 1, Removal)]);
+    assert_members(&run_checked(&plan), &[0, 2, 3, 4]);
+}
+
+#[test]
+fn restart_from_a_snapshot_of_a_smaller_committee_replays_the_new_lane() {
+    let mut plan = create_plan(5, Policy::Fixed(ProtocolKind::Pbft), 3 * SECOND);
+    let (start, replicas) = (2_500 * MILLISECOND, (0..5).collect());
+    add_disruption(
+        &mut plan,
+        start..start + 50 * MILLISECOND,
+        DisruptionKind::PowerLoss { replicas },
+    );
+    add_changes(&mut plan, &[(300, 4, Removal), (800, 4, Admission)]);
+    let mut has_new_lane = false;
+    run_scripted(&plan, |transit| {
+        let is_admitted = transit.time < start && transit.keys.committee.get_change_count() == 2;
+        has_new_lane |= is_admitted
+            && matches!(&transit.message, PeerMessage::Batch(batch) if batch.id.lane == 4);
+        transit
+            .drop_if(is_admitted && matches!(transit.message, PeerMessage::SnapshotSignature(_)));
+    });
+    assert!(has_new_lane);
+}
