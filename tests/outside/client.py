@@ -203,7 +203,7 @@ class Client:
             operation,
             remittance,
             request_id.nonce,
-            encode_root(encoded_id, remittance, len(self.genesis.members)) if is_coded else b"",
+            encode_root(encoded_id, remittance, len(self.genesis.first_members)) if is_coded else b"",
         )
         self.request_ids.add(request_id)
         self.requests[request.digest] = request
@@ -211,7 +211,7 @@ class Client:
 
     def sign_inconsistent_request(self, request: Request) -> Request:
         """Signs `request` again, with the root of a code word that has one altered shard."""
-        shards = encode_shards(request.remittance, len(self.genesis.members))
+        shards = encode_shards(request.remittance, len(self.genesis.first_members))
         index = self.generator.randrange(len(shards))
         shards[index] = bytes(byte ^ 1 for byte in shards[index])
         salt = compute_salt(encode_request_id(request.id), request.remittance)

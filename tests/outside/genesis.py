@@ -33,6 +33,7 @@ DURATION_FIELDS = (
 
 @dataclass(frozen=True)
 class Member:
+    bank: int
     signing_key: bytes
     transport_key: bytes
     admin_key: bytes
@@ -65,18 +66,29 @@ class Genesis:
         self.duplicate_grace_us: int = fields["parameters"]["duplicate_grace_us"]
         self.first_members = self.members = [
             Member(
+                bank,
                 bytes.fromhex(member["signing_key"]),
                 bytes.fromhex(member["transport_key"]),
                 bytes.fromhex(member["admin_key"]),
                 member["client_address"],
             )
-            for member in fields["members"]
+            for bank, member in enumerate(fields["members"])
         ]
         self.reading_keys = [keys[:32] for keys in list_encryption_keys(fields)]
         """By bank. It is empty unless the cluster encrypts."""
         self.retired_keys: list[RetiredKeys] = []
-        self.fault_limit = (len(self.members) - 1) // 3
-        self.quorum_size = (len(self.members) + self.fault_limit + 2) // 2
+
+    @property
+    def fault_limit(self) -> int:
+        return compute_fault_limit(self.members)
+
+    @property
+    def quorum_size(self) -> int:
+        return (len(self.members) + self.fault_limit + 2) // 2
+
+
+def compute_fault_limit(members: list[Member]) -> int:
+    return (len(members) - 1) // 3
 
 
 def encode_genesis(fields: dict[str, Any]) -> bytes:

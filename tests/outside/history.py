@@ -99,7 +99,7 @@ class History:
                 self.invalid_replies.append((event, error))
         self.rows = sorted(self.receipt_events, key=lambda row: row.position)
         self.epochs = {header.height: header.epoch for header in self.headers}
-        shard_count = len(self.genesis.members)
+        shard_count = len(self.genesis.first_members)
         self.inconsistent_digests = {
             digest for digest, item in self.requests.items() if item.is_inconsistent(shard_count)
         }

@@ -14,7 +14,7 @@ from .encoding import (
     encode_option,
     verify_signature,
 )
-from .genesis import Genesis
+from .genesis import Genesis, compute_fault_limit
 from .operations import (
     Operation,
     Original,
@@ -280,7 +280,7 @@ def create_original(genesis: Genesis, receipt: Receipt) -> Original:
     header = receipt.certificate.header
     retired = (keys.members for keys in genesis.retired_keys if keys.last_epoch >= header.epoch)
     members = next(retired, genesis.members)
-    signatures = receipt.certificate.signatures[: genesis.fault_limit + 1]
+    signatures = receipt.certificate.signatures[: compute_fault_limit(members) + 1]
     approvals = [members[signer].signing_key + signature for signer, signature in signatures]
     encoding = encode_proof(receipt.proof) + encode_header(header) + encode_list(approvals)
     return read_original(Reader(encoding))
@@ -348,8 +348,8 @@ def compute_path_root(
 
 def verify_member_signature(genesis: Genesis, signer: int, digest: bytes, signature: bytes) -> bool:
     """Also accepts a retired key, so that a correct member answers for what it signed earlier."""
-    return signer < len(genesis.members) and any(
-        verify_signature(members[signer].signing_key, digest, signature)
+    return any(
+        signer < len(members) and verify_signature(members[signer].signing_key, digest, signature)
         for members in (genesis.members, *(keys.members for keys in genesis.retired_keys))
     )
 
@@ -359,13 +359,13 @@ def find_certificate_error(genesis: Genesis, certificate: Certificate) -> str | 
     signers = [signer for signer, _ in certificate.signatures]
     if signers != sorted(set(signers)):
         return f"signers {signers} are not strictly increasing"
-    if len(signers) <= genesis.fault_limit:
-        return f"{len(signers)} signatures are fewer than f + 1"
     for keys in reversed(genesis.retired_keys):
         if keys.last_epoch >= header.epoch:
             if header.height > keys.last_height or header.ledger_time > keys.last_ledger_time:
                 return f"the keys of epoch {header.epoch} were retired before this header"
             members = keys.members
+    if len(signers) <= compute_fault_limit(members):
+        return f"{len(signers)} signatures are fewer than f + 1"
     digest = compute_header_digest(genesis, header)
     for signer, signature in certificate.signatures:
         is_member = signer < len(members)
@@ -384,7 +384,7 @@ def find_receipt_error(genesis: Genesis, receipt: Receipt) -> str | None:
 
 def verify_remittance(genesis: Genesis, entry: Entry, remittance: bytes) -> bool:
     fields = genesis.cluster_id, entry.id, entry.operation, remittance
-    roots = b"", encode_root(encode_request_id(entry.id), remittance, len(genesis.members))
+    roots = b"", encode_root(encode_request_id(entry.id), remittance, len(genesis.first_members))
     return any(encode_request_body(*fields, root)[0] == entry.request_digest for root in roots)
 
 

@@ -38,6 +38,7 @@ pub(super) struct AuthorityModel {
     is_day_ending: bool,
     /// The banks whose approvals count.
     pub member_banks: HashSet<BankId>,
+    node_banks: HashMap<wulan_types::NodeId, Option<BankId>>,
     validity_before_us: Micros,
     applied_proposals: Vec<ConsortiumProposal>,
 }
@@ -64,6 +65,9 @@ impl AuthorityModel {
             open_day: 1,
             is_day_ending: false,
             member_banks,
+            node_banks: BankId::list_first(genesis.members.len())
+                .map(|bank| (bank.0, Some(bank)))
+                .collect(),
             validity_before_us: genesis.parameters.validity_before_us,
             applied_proposals: Vec::new(),
         }
@@ -151,6 +155,9 @@ impl AuthorityModel {
 
     pub fn apply_change(&mut self, change: &wulan_types::KeyChange) {
         for member in &change.members {
+            if let wulan_types::MemberChange::Admit { bank, identity, .. } = member {
+                self.members.admit_node(*bank, identity);
+            }
             match member.get_identity() {
                 Some(_) => self.member_banks.insert(member.get_bank()),
                 None => self.member_banks.remove(&member.get_bank()),
@@ -247,6 +254,14 @@ impl AuthorityModel {
                     }
                     ConsortiumAction::ReplaceKeys(ref replacement) => {
                         self.replace_keys(replacement)
+                    }
+                    ConsortiumAction::AddBank { ref registration, .. } => {
+                        let new = &registration.value;
+                        self.members.add_bank(new.admin_key);
+                        self.keys.insert(new.admin_key, (new.bank, Role::Admin));
+                    }
+                    ConsortiumAction::AddNode(ref registration) => {
+                        self.node_banks.insert(registration.value.node, registration.value.bank);
                     }
                     ConsortiumAction::RequireEncryption => self.encryption.is_required = true,
                     ConsortiumAction::SetSuspended { bank, is_suspended } => {
@@ -416,6 +431,20 @@ impl AuthorityModel {
         | ConsortiumAction::SetApprover { bank, .. } = proposal.action
         {
             defects.push((!self.members.has_bank(bank), Rejection::InvalidArgument));
+        }
+        match &proposal.action {
+            ConsortiumAction::AddBank { registration, .. } => {
+                defects.extend(self.members.list_number_defects(registration.value.bank))
+            }
+            ConsortiumAction::AddNode(registration) => {
+                let is_used = self.node_banks.contains_key(&registration.value.node);
+                defects.push((is_used, Rejection::AlreadyExists));
+            }
+            ConsortiumAction::SetMember { bank, node } => {
+                let is_own = self.node_banks.get(node) == Some(&Some(*bank));
+                defects.push((!is_own, Rejection::InvalidArgument));
+            }
+            _ => {}
         }
         if let ConsortiumAction::CloseDay { day, not_before } = proposal.action {
             defects.extend([

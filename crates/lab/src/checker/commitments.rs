@@ -13,6 +13,14 @@ const GROUP_BYTES: usize = 64 * (4 + 32);
 /// The height and the index after a bank's last row, and its running hash.
 type Head = (Height, u32, Digest);
 
+const FIRST_HEAD: Head = (1, 0, Digest([0; 32]));
+
+fn adds_bank(entry: &Entry) -> bool {
+    entry.outcome == Outcome::Applied
+        && matches!(&entry.operation, Operation::Consortium(request)
+            if matches!(request.proposal.action, wulan_types::ConsortiumAction::AddBank { .. }))
+}
+
 fn compute_root(nodes: &[Digest]) -> Digest {
     match nodes {
         [] => Digest::default(),
@@ -46,7 +54,7 @@ pub(super) struct CommitmentModel {
 
 impl CommitmentModel {
     pub fn new(bank_count: usize) -> Self {
-        Self { heads: vec![(1, 0, Digest::default()); bank_count], subtrees: Vec::new() }
+        Self { heads: vec![FIRST_HEAD; bank_count], subtrees: Vec::new() }
     }
 
     /// Returns the heads that it has replaced.
@@ -85,6 +93,8 @@ impl CommitmentModel {
 
     /// Adds the next block, and returns whether its header has the expected `summary_digest`.
     pub fn check_block(&mut self, block: &BlockRecord, entries: &[Entry]) -> bool {
+        let new_banks = entries.iter().filter(|entry| adds_bank(entry));
+        self.heads.extend(new_banks.map(|_| FIRST_HEAD));
         let previous_heads = self.extend_heads(&block.header, entries);
         let peaks = self.append_header(block.header.parent);
         let (Some(positions), Some((batches, oldest_height))) =

@@ -26,6 +26,24 @@ impl MemberModel {
         }
     }
 
+    /// A bank without a replica has only an admin key.
+    pub fn add_bank(&mut self, admin_key: PublicKey) {
+        let addresses = Addresses { peer_address: String::new(), client_address: String::new() };
+        let identity =
+            Identity { signing_key: admin_key, transport_key: admin_key, admin_key, addresses };
+        self.members.push((identity, 0));
+    }
+
+    pub fn admit_node(&mut self, bank: BankId, identity: &Identity) {
+        self.members[usize::from(bank)].0 = identity.clone();
+    }
+
+    /// Returns the reasons to reject `bank` as the number of a new bank.
+    pub fn list_number_defects(&self, bank: BankId) -> [(bool, Rejection); 2] {
+        let is_too_high = usize::from(bank) > self.members.len();
+        [(self.has_bank(bank), Rejection::AlreadyExists), (is_too_high, Rejection::InvalidArgument)]
+    }
+
     pub fn has_bank(&self, bank: BankId) -> bool {
         usize::from(bank) < self.members.len()
     }

@@ -310,6 +310,11 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetDebitCap { bank, cap } => {
                     *self.debit_caps.get_mut(usize::from(bank))? = cap;
                 }
+                ConsortiumAction::AddBank { .. } => {
+                    self.balances.push(Vec::new());
+                    self.net_positions.push(0);
+                    self.debit_caps.push(None);
+                }
                 ConsortiumAction::SetProtocolRules(_)
                 | ConsortiumAction::CloseDay { .. }
                 | ConsortiumAction::SetCurrency(_)
@@ -318,7 +323,6 @@ impl<'a> LedgerModel<'a> {
                 | ConsortiumAction::ExcludeHistory(_)
                 | ConsortiumAction::ReplaceKeys(_)
                 | ConsortiumAction::SetSuspended { .. }
-                | ConsortiumAction::AddBank { .. }
                 | ConsortiumAction::CloseBank { .. }
                 | ConsortiumAction::AddNode(_)
                 | ConsortiumAction::RemoveNode { .. }

@@ -7,6 +7,7 @@ use super::adversary::{Adversary, StepAction, Target};
 use super::disruptions::Disruptions;
 use super::machine::Machine;
 use super::operator::Operator;
+use super::plan::ChangeKind;
 use super::queue::MachineIndex;
 use super::stage::Stage;
 use super::world::World;
@@ -37,7 +38,7 @@ fn finish_repair(world: &mut World, index: MachineIndex) {
     let height = *repair.ready_height.get_or_insert(world.invariants.chain.len() as Height);
     let is_informed = |machine: &Machine| {
         let disk = &machine.disk.model;
-        machine.is_byzantine || disk.has_durable_certificate(height)
+        machine.is_byzantine || machine.is_spare || disk.has_durable_certificate(height)
     };
     if world.machines.iter().all(is_informed) {
         let machine = &mut world.machines[index];
@@ -66,7 +67,7 @@ fn take_step(
         _ => false,
     };
     let faulty_members = world.list_faulty_members().unite(operator.list_changing_members());
-    let is_within_bound = faulty_members.get_count() < world.keys.committee.get_fault_bound()
+    let is_within_bound = faulty_members.get_count() < world.plan.get_min_fault_bound()
         && world.permits_payload_loss();
     let candidates = match step.action {
         _ if !is_compromise && !matches!(world.stage, Stage::Phases) => Vec::new(),
@@ -85,15 +86,18 @@ fn take_step(
         world.trace_event(target.into(), format_args!("suffers {:?}", step.action));
         // A new process keeps the faults that it starts with until its first poll.
         disruptions.set_controlled(world, adversary.get_controlled());
+        let bank = world.machines[usize::from(target)].bank;
         match step.action {
             StepAction::Compromise(_) => world.mark_byzantine(target),
-            StepAction::ReplaceKeys => operator.report_theft(target),
-            StepAction::Wipe(_) | StepAction::Repair => {
-                world.restart_process(target.into(), |world| {
+            // The ledger replaces only the keys of a member.
+            StepAction::ReplaceKeys if !world.plan.has_change(bank, ChangeKind::changes_seat) => {
+                operator.report_theft(bank)
+            }
+            StepAction::Wipe(_) | StepAction::Repair | StepAction::ReplaceKeys => world
+                .restart_process(target.into(), |world| {
                     world.replace_disk(target.into());
                     world.machines[usize::from(target)].is_byzantine = false;
-                })
-            }
+                }),
         }
     }
     Some(())
@@ -101,7 +105,9 @@ fn take_step(
 
 /// Returns the correct members, the best match of `target` first.
 fn list_targets(world: &mut World, target: Target) -> Vec<ReplicaId> {
-    let mut order = world.invariants.get_latest_configuration().leader_order.clone();
+    let leaders = world.invariants.get_latest_configuration().leader_order.iter();
+    let mut order =
+        Vec::from_iter(leaders.map(|&id| world.invariants.get_committee().get_node(id)));
     match target {
         Target::NextLeader => {
             let leader = world.find_leader();
@@ -111,6 +117,11 @@ fn list_targets(world: &mut World, target: Target) -> Vec<ReplicaId> {
         Target::Random => order.shuffle(&mut world.rng),
     }
     let faulty_members = world.list_faulty_members();
-    order.retain(|&member| !faulty_members.contains(member));
+    // A Byzantine candidate need never become ready.
+    let awaits_admission = |node: ReplicaId| {
+        let bank = world.machines[usize::from(node)].bank;
+        world.plan.has_change(bank, |kind| kind == ChangeKind::Admission)
+    };
+    order.retain(|&member| !faulty_members.contains(member) && !awaits_admission(member));
     order
 }

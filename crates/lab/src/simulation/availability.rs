@@ -55,16 +55,18 @@ fn find_executed_batch<'a>(
 
 /// Returns false if the batch `id` is coded, and the correct replicas have fewer than k shards of it.
 fn is_decodable(world: &World, height: Height, id: &BatchId) -> bool {
-    let mut shard_count = 0;
+    let mut forms = std::collections::HashSet::new();
     for machine in world.machines.iter().filter(|machine| !machine.is_byzantine) {
         let disk = &machine.disk.model;
         match disk.find_open_batch(id) {
             Some(batch) if batch.is_full() || !batch.is_coded() => return true,
-            Some(batch) => shard_count += usize::from(batch.get_form() != BatchForm::Compact),
+            Some(batch) => {
+                forms.extend(Some(batch.get_form()).filter(|&form| form != BatchForm::Compact))
+            }
             // The block is certified, so the history check covers it.
             None if find_executed_batch(world, disk, height, id).is_some() => return true,
             None => {}
         }
     }
-    shard_count >= get_data_shard_count(world.plan.scenario.replicas)
+    forms.len() >= get_data_shard_count(world.plan.scenario.replicas)
 }

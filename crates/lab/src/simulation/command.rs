@@ -58,6 +58,9 @@ pub struct SimulateArguments {
     /// Gives every sampled run the adversary
     #[arg(long, conflicts_with_all = ["scenario", "plan"])]
     pub adversary: bool,
+    /// Makes every sampled run add, remove or replace members
+    #[arg(long, conflicts_with_all = ["scenario", "plan"])]
+    pub member_changes: bool,
     /// The runs in parallel [default: one for each core]
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
@@ -94,6 +97,7 @@ impl SimulateArguments {
             policy: self.policy,
             has_max_byzantine: self.all_byzantine,
             has_adversary: self.adversary,
+            has_seat_changes: self.member_changes,
         };
         options.apply_overrides(sample_plan(0, sample_options).scenario)?;
         let epoch_duration_ms = self.epoch_duration_ms;
@@ -128,6 +132,7 @@ impl SimulateArguments {
             self.hardware.as_ref().map(|path| format!("--hardware {path:?}")),
             self.all_byzantine.then(|| "--all-byzantine".into()),
             self.adversary.then(|| "--adversary".into()),
+            self.member_changes.then(|| "--member-changes".into()),
         ];
         format!("wulan lab simulate {}", words.into_iter().flatten().collect::<Vec<_>>().join(" "))
     }

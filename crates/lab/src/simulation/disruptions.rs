@@ -208,7 +208,7 @@ impl Disruptions {
     }
 
     /// Applies each machine's active faults, and tells every Byzantine replica its colluders.
-    fn publish_faults(&mut self, world: &mut World) {
+    pub fn publish_faults(&mut self, world: &mut World) {
         let adversary_faults = world.plan.adversary.iter().flat_map(|strategy| &strategy.faults);
         let active_faults: Vec<_> = (world.plan.disruptions.iter().zip(&self.states))
             .filter_map(|(disruption, state)| match &disruption.kind {
@@ -227,7 +227,9 @@ impl Disruptions {
             let faults = faults.map(|(fault, _)| *fault);
             machine.cpu.set_share(CpuShare::from_faults(faults.clone()));
             if let Some(shared) = &machine.faults {
-                let colluders = colluders.iter().copied().collect();
+                let roster = machine.process.as_ref().map(|process| &process.roster);
+                let find_index = |&node| roster.map_or(Some(node), |own| own.find_member(node));
+                let colluders = colluders.iter().filter_map(find_index).collect();
                 shared.store_faults(FaultSet::from_faults(faults, colluders));
             }
         }

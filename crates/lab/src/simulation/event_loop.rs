@@ -129,6 +129,10 @@ impl<'a> Simulation<'a> {
             WorldEvent::CheckProgress => {
                 self.world.queue.schedule_after(CHECK_INTERVAL, WorldEvent::CheckProgress);
                 record_recoveries(&mut self.world);
+                if self.world.invariants.has_changed_seats() {
+                    // The colluders' indexes depend on each process's committee.
+                    self.disruptions.publish_faults(&mut self.world);
+                }
                 if let Some(adversary) = self.router.get_adversary_mut() {
                     change_faulty_set(
                         &mut self.world,

@@ -62,9 +62,11 @@ pub(super) struct Invariants {
     pub unused_keys: UnusedKeys,
     /// The changes of `chain`, each with its height.
     pub key_changes: Vec<(Height, KeyChange)>,
-    /// The index of each member's keys, by the number of changes before.
+    /// The index of each node's keys, by the number of changes before.
     key_indexes: Vec<Vec<u32>>,
-    /// When each member last drew a complaint, or a correct replica left its view.
+    /// The number of the latest change that has removed each node.
+    pub removals: BTreeMap<wulan_types::NodeId, usize>,
+    /// When each node last drew a complaint, or a correct replica left its view.
     pub suspected_at: Vec<Option<Micros>>,
     /// By epoch.
     configurations: Vec<EpochConfiguration>,
@@ -95,15 +97,16 @@ fn check_unique<K: Ord + std::fmt::Debug>(
 }
 
 impl Invariants {
-    pub fn new(genesis: &Genesis, committee: Arc<Committee>) -> Self {
+    pub fn new(genesis: &Genesis, committee: Arc<Committee>, node_count: usize) -> Self {
         Self {
-            statements: committee.get_ids().map(|_| Statements::default()).collect(),
-            suspected_at: vec![None; committee.get_size()],
+            statements: (0..node_count).map(|_| Statements::default()).collect(),
+            suspected_at: vec![None; node_count],
             acks: vec![AckCheck::new(&committee, Default::default())],
             choices: Choices::new(committee.get_size()),
             unused_keys: UnusedKeys::default(),
             key_changes: Vec::new(),
-            key_indexes: vec![vec![0; committee.get_size()]],
+            key_indexes: vec![vec![0; node_count]],
+            removals: BTreeMap::new(),
             committee,
             chain: Vec::new(),
             executions: HashMap::new(),
@@ -127,6 +130,21 @@ impl Invariants {
 
     pub fn has_changed_seats(&self) -> bool {
         self.acks.len() > 1
+    }
+
+    /// Returns whether `committee` has the latest seats.
+    pub fn has_latest_seats(&self, committee: &Committee) -> bool {
+        committee.get_first_lane_position() >= self.acks[self.acks.len() - 1].first_position
+    }
+
+    /// Returns the node that is or last was the member of `bank`.
+    pub fn get_bank_node(&self, bank: ReplicaId) -> wulan_types::NodeId {
+        let mut members = self.key_changes.iter().rev().flat_map(|(_, change)| &change.members);
+        let admitted = members.find_map(|member| match *member {
+            wulan_types::MemberChange::Admit { bank: own, node, .. } if own.0 == bank => Some(node),
+            _ => None,
+        });
+        admitted.unwrap_or(bank)
     }
 
     /// Returns the index in `acks` of the members whose lanes have `position`.
@@ -255,8 +273,11 @@ impl Invariants {
                 self.key_changes.push((header.height, change.clone()));
                 let mut key_indexes = self.key_indexes[self.key_indexes.len() - 1].clone();
                 for bank in list_replaced_keys(&previous, change) {
-                    key_indexes[usize::from(bank)] += 1;
+                    key_indexes[usize::from(self.get_bank_node(bank))] += 1;
                 }
+                let removed =
+                    previous.seats.iter().filter(|own| !self.committee.seats.contains(own));
+                self.removals.extend(removed.map(|seat| (seat.node, self.key_changes.len())));
                 self.key_indexes.push(key_indexes);
             }
         }
@@ -333,12 +354,12 @@ impl Invariants {
 
     /// Records the leaders that a message of a correct replica blames.
     pub fn record_suspicions(&mut self, now: Micros, sender: ReplicaId, message: &PeerMessage) {
-        let mut suspect = |leader: ReplicaId| self.suspected_at[usize::from(leader)] = Some(now);
         match message {
             PeerMessage::Batch(batch) if batch.id.lane == sender => {
+                let nodes = &self.acks[self.find_ack_check(batch.id.position)].nodes;
                 for control in &batch.controls {
                     if let Control::Complaint { leader, .. } = *control {
-                        suspect(leader);
+                        self.suspected_at[usize::from(nodes[usize::from(leader)])] = Some(now);
                     }
                 }
             }
@@ -348,7 +369,10 @@ impl Invariants {
                 let is_leaderless = configuration
                     .is_some_and(|known| known.protocol.get_leadership() == Leadership::Fallback);
                 let lost_view_count = change.report.value.view - View::from(is_leaderless);
-                leaders.take(lost_view_count as usize).copied().for_each(suspect);
+                let committee = self.committee.get_at_epoch(*epoch);
+                for &leader in leaders.take(lost_view_count as usize) {
+                    self.suspected_at[usize::from(committee.get_node(leader))] = Some(now);
+                }
             }
             _ => {}
         }
@@ -498,7 +522,7 @@ mod tests {
             PeerMessage::Batch(batch.into())
         });
         for messages in [[&own, &stolen, &second], [&stolen, &stolen, &second]] {
-            let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
+            let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone(), 4);
             invariants.record_faulty_message(2, &stolen);
             invariants.record_faulty_message(1, &second);
             let results = messages.map(|message| {
@@ -517,7 +541,7 @@ mod tests {
     #[test]
     fn second_header_at_one_height_is_a_fork() {
         let cluster = TestCluster::new(4);
-        let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone());
+        let mut invariants = Invariants::new(&cluster.genesis, cluster.committee.clone(), 4);
         let protocol = invariants.configurations[0].protocol;
         let create_block = |ledger_time| {
             let header = wulan_types::BlockHeader {

@@ -26,7 +26,7 @@ const RESTART_DELAY: Micros = 100 * MILLISECOND;
 impl World<'_> {
     fn start_storage(&mut self, index: MachineIndex) -> Option<RecoveredState> {
         let (machine, cluster_id) = (&mut self.machines[index], self.keys.committee.cluster_id);
-        match machine.disk.start_storage(&self.plan.storage, cluster_id, machine.id) {
+        match machine.disk.start_storage(&self.plan.storage, cluster_id, machine.bank) {
             Ok(state) => {
                 if self.plan.storage.has_archives {
                     state.store.attach_archive(Arc::clone(&machine.archive) as _);
@@ -66,7 +66,8 @@ impl World<'_> {
 
     /// Recovers a replica from the machine's disk, unless one runs or a disruption prevents it.
     pub fn start_process(&mut self, index: MachineIndex) {
-        if self.machines[index].stop_count > 0 || self.machines[index].process.is_some() {
+        let machine = &self.machines[index];
+        if machine.stop_count > 0 || machine.is_spare || machine.process.is_some() {
             return;
         }
         self.trace_event(index, format_args!("starts"));
@@ -89,7 +90,7 @@ impl World<'_> {
         let nonce = Digest(self.rng.random());
         let setup = Setup {
             node_id: machine.id,
-            bank: Some(wulan_types::BankId(machine.id)),
+            bank: Some(wulan_types::BankId(machine.bank)),
             genesis: self.keys.genesis.clone(),
             keyring: Keyring { signer, ..self.keys.create_keyring(machine.id) },
             key_changes: history.get_changes().to_vec(),
@@ -106,7 +107,7 @@ impl World<'_> {
             }
             None => Box::new(replica),
         };
-        let replica_count = self.plan.scenario.replicas;
+        let node_count = self.node_count;
         machine.process = Some(Process {
             core,
             tracer: wulan_node::trace::Tracer::new(machine.id),
@@ -116,9 +117,9 @@ impl World<'_> {
             synced_count: 0,
             is_syncing: false,
             background_work_at: 0,
-            links: vec![LinkMeasurement::default(); replica_count],
-            reached_at: vec![0; replica_count],
-            violators: Violators::new(replica_count),
+            links: vec![LinkMeasurement::default(); node_count],
+            reached_at: vec![0; node_count],
+            violators: Violators::new(node_count),
             committee: history.get_committee().clone(),
             roster: wulan_replica::Roster::new(machine.id, &history, None).into(),
             deferred_events: Vec::new(),

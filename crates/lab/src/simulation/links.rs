@@ -124,7 +124,7 @@ pub(super) struct Links {
 impl Links {
     pub fn new(plan: &Plan) -> Self {
         let Plan { scenario, hardware, .. } = plan;
-        let replica_count = scenario.replicas;
+        let replica_count = plan.list_node_banks().len();
         let mut links = Self {
             replica_count,
             links: Vec::new(),

@@ -70,7 +70,11 @@ pub(super) struct Repair {
 
 #[derive(Default)]
 pub(super) struct Machine {
+    /// The number of its node.
     pub id: ReplicaId,
+    pub bank: ReplicaId,
+    /// Whether it runs no process because no change has needed it yet.
+    pub is_spare: bool,
     pub process: Option<Process>,
     /// Counts the machine's crashes.
     pub generation: u32,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use wulan_replica::ReplicaState;
 use wulan_types::{
     Addresses, BankAction, BankId, ClientMessage, ConsortiumAction, ConsortiumProposal, KeyHistory,
-    MILLISECOND, MemberChange, Micros, Operation, Outcome, Rejection, ReplicaId, ReplicaSet,
-    Request,
+    KeyRole, MILLISECOND, MemberChange, Micros, NewKey, NewReplicaKeys, Operation, Outcome,
+    Rejection, ReplicaId, ReplicaSet, Request,
 };
 
 use super::check::{CheckResult, require};
@@ -31,8 +31,11 @@ struct Change {
     state: ChangeState,
     /// Distinguishes the addresses of one bank's changes.
     host_number: usize,
-    /// The index of the bank's keys after the change, once it is submitted.
+    /// The node that it concerns, and the index of its keys afterwards, once it is submitted.
+    node: ReplicaId,
     key_index: u32,
+    /// What must be applied before the change itself, last first.
+    prerequisites: Vec<ConsortiumAction>,
     /// The member with unused keys whose suspension is submitted before the change itself.
     blocking_member: Option<ReplicaId>,
 }
@@ -43,7 +46,9 @@ impl Change {
             planned,
             state: ChangeState::Planned,
             host_number,
+            node: planned.bank,
             key_index: 0,
+            prerequisites: Vec::new(),
             blocking_member: None,
         }
     }
@@ -60,42 +65,79 @@ impl Change {
 
     fn sign_request(&self, world: &World) -> Request {
         let (keys, PlannedChange { bank, kind, .. }) = (&world.keys, self.planned);
-        let create_admin = |bank| keys.create_signer("admin", bank, world.get_key_index(bank));
+        let create_admin = |bank| keys.create_signer("admin", bank, world.get_admin_index(bank));
         let (cluster_id, created_at) = (&keys.committee.cluster_id, UNIX_START + world.queue.now);
-        let admins = keys.committee.seats.iter().map(|seat| create_admin(seat.bank.0));
-        let operation = if kind == ChangeKind::Addresses {
-            Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
-        } else if !kind.replaces_keys() {
-            let action = match kind {
-                ChangeKind::Removal => {
-                    ConsortiumAction::RemoveMember { bank: BankId(bank), min_member_count: 4 }
-                }
-                _ => ConsortiumAction::SetMember { bank: BankId(bank), node: bank },
-            };
-            let proposal = ConsortiumProposal {
-                created_at: Some(created_at),
-                action,
-                nonce: 0,
-                expires_at: Micros::MAX,
-            };
-            keys.approve_proposal(proposal, admins)
-        } else if let Some(bank) = self.blocking_member {
-            let action = ConsortiumAction::SetSuspended { bank: BankId(bank), is_suspended: true };
+        let admins = || keys.committee.seats.iter().map(|seat| create_admin(seat.bank.0));
+        let approve_action = |action| {
+            let (created_at, expires_at) = (Some(created_at), Micros::MAX);
             keys.approve_proposal(
-                ConsortiumProposal {
-                    created_at: Some(created_at),
-                    action,
-                    nonce: 0,
-                    expires_at: Micros::MAX,
-                },
-                admins,
+                ConsortiumProposal { created_at, action, nonce: 0, expires_at },
+                admins(),
             )
-        } else {
-            let replacement = keys.create_key_replacement(bank, self.key_index);
-            keys.approve_action(ConsortiumAction::ReplaceKeys(replacement.into()), 0, admins)
         };
-        Request::sign(&*create_admin(bank), cluster_id, created_at, operation, &[])
+        let operation = match (kind, self.prerequisites.last(), self.blocking_member) {
+            (_, Some(action), _) => approve_action(action.clone()),
+            (ChangeKind::Addresses, ..) => {
+                Operation::Bank(Box::new(BankAction::SetAddresses(self.create_addresses())))
+            }
+            (ChangeKind::Removal, ..) => approve_action(ConsortiumAction::RemoveMember {
+                bank: BankId(bank),
+                min_member_count: wulan_types::MIN_MEMBER_COUNT,
+            }),
+            (ChangeKind::Admission | ChangeKind::NewNode(_), ..) => {
+                approve_action(ConsortiumAction::SetMember { bank: BankId(bank), node: self.node })
+            }
+            (.., Some(bank)) => approve_action(ConsortiumAction::SetSuspended {
+                bank: BankId(bank),
+                is_suspended: true,
+            }),
+            _ => {
+                let replacement = self.create_key_replacement(world);
+                keys.approve_action(ConsortiumAction::ReplaceKeys(replacement.into()), 0, admins())
+            }
+        };
+        // A new bank cannot submit its own application.
+        let submitter = create_admin(bank % world.plan.scenario.replicas as ReplicaId);
+        Request::sign(&*submitter, cluster_id, created_at, operation, &[])
             .expect("the request is within the size limit")
+    }
+
+    /// The replica's keys follow the number of its node, and the admin key that of its bank.
+    fn create_key_replacement(&self, world: &World) -> wulan_types::KeyReplacement {
+        let (keys, bank) = (&world.keys, self.planned.bank);
+        let [signing_key, transport_key] = [KeyRole::Signing, KeyRole::Transport].map(|role| {
+            let [old, new] = [self.key_index - 1, self.key_index]
+                .map(|index| keys.create_signer(&role.to_string(), self.node, index));
+            NewKey::sign(
+                &*new,
+                &keys.committee.cluster_id,
+                BankId(bank),
+                role,
+                old.get_public_key(),
+            )
+            .expect("a key in memory always signs")
+        });
+        let mut replacement = keys.create_key_replacement(bank, world.get_admin_index(bank) + 1);
+        replacement.replica = Some(NewReplicaKeys { signing_key, transport_key });
+        replacement
+    }
+
+    /// Starts the machine of a new node, and lists the proposals that register it.
+    fn register_node(&mut self, world: &mut World) {
+        let (bank, index) = (self.planned.bank, usize::from(self.node));
+        let registration = world.keys.create_node_registration(self.node, Some(BankId(bank)));
+        self.prerequisites.push(ConsortiumAction::AddNode(registration.into()));
+        if usize::from(bank) >= world.plan.scenario.replicas {
+            self.prerequisites.push(ConsortiumAction::AddBank {
+                registration: world.keys.create_bank_registration(bank).into(),
+                reference_limits: wulan_types::ReferenceLimits::DEFAULT_INSTANT,
+            });
+        }
+        world.machines[index].is_spare = false;
+        // Every second node starts from the genesis alone.
+        world.machines[index].disk.key_history =
+            world.change_file.clone().filter(|_| index % 2 == 0);
+        world.start_process(index);
     }
 }
 
@@ -131,7 +173,7 @@ impl Operator {
             .changes
             .iter()
             .filter(|change| change.is_running() && change.planned.kind.replaces_keys());
-        changes.map(|change| change.planned.bank).collect()
+        changes.map(|change| change.node).collect()
     }
 
     fn count_started(&self) -> usize {
@@ -167,8 +209,17 @@ impl Operator {
             self.matched_count += 1;
             for member in &executed.members {
                 let bank = member.get_bank();
+                // A seat that moves has a removal and an admission.
+                if matches!(member, MemberChange::Remove { .. })
+                    && executed
+                        .members
+                        .iter()
+                        .any(|other| other != member && other.get_bank() == bank)
+                {
+                    continue;
+                }
                 let requested = self.changes.iter_mut().find(|change| {
-                    let signer = world.keys.create_signer("signing", bank.0, change.key_index);
+                    let signer = world.keys.create_signer("signing", change.node, change.key_index);
                     matches!(change.state, ChangeState::Submitted { .. })
                         && change.planned.bank == bank.0
                         && member
@@ -179,7 +230,9 @@ impl Operator {
                                 identity.addresses == change.create_addresses()
                             }
                             (MemberChange::Update { .. }, kind) => kind.replaces_keys(),
-                            (MemberChange::Admit { .. }, kind) => kind == ChangeKind::Admission,
+                            (MemberChange::Admit { .. }, kind) => {
+                                matches!(kind, ChangeKind::Admission | ChangeKind::NewNode(_))
+                            }
                             (MemberChange::Remove { .. }, kind) => kind == ChangeKind::Removal,
                         }
                 });
@@ -201,21 +254,27 @@ impl Operator {
         if is_blocked || now < world.started_at + start {
             return None;
         }
-        let (change, old_index) = (&mut self.changes[index], world.get_key_index(bank));
+        let change = &mut self.changes[index];
+        change.node = world.invariants.get_bank_node(bank);
+        if let ChangeKind::NewNode(node) = kind {
+            change.node = node;
+            change.register_node(world);
+        }
+        let (node, old_index) = (change.node, world.get_key_index(change.node));
         change.key_index = old_index + u32::from(kind.replaces_keys());
         change.state =
             ChangeState::Submitted { request: change.sign_request(world), resubmit_at: now };
-        world.trace_event(bank.into(), format_args!("starts a change: {kind:?}"));
+        world.trace_event(node.into(), format_args!("starts a change: {kind:?}"));
         if kind == ChangeKind::Theft {
-            world.stolen_keys.push(MemberKey { member: bank, index: old_index });
-            world.mark_byzantine(bank);
+            world.stolen_keys.push(MemberKey { member: node, index: old_index });
+            world.mark_byzantine(node);
             // It holds none of the payloads that the thief has signed or acked.
-            world.history.record_disk_loss(now, bank.into());
-            let machine = &mut world.machines[usize::from(bank)];
+            world.history.record_disk_loss(now, node.into());
+            let machine = &mut world.machines[usize::from(node)];
             // The adversary may compromise the member again.
             machine.faults.take_if(|_| world.plan.adversary.is_none());
             machine.begin_repair();
-            install_keys(world, bank, change.key_index);
+            install_keys(world, node, change.key_index);
         }
         Some(())
     }
@@ -236,6 +295,11 @@ impl Operator {
             {
                 return change.state = ChangeState::Complete;
             }
+            Some(Outcome::Applied | Outcome::Rejected(Rejection::AlreadyExists))
+                if change.prerequisites.pop().is_some() =>
+            {
+                true
+            }
             Some(outcome) => change.blocking_member.take().is_some() || outcome != Outcome::Applied,
             None => UNIX_START + now > *validity.end(),
         };
@@ -247,7 +311,7 @@ impl Operator {
         let message = wulan_types::encode(&ClientMessage::Request(request.clone())).into();
         change.state = ChangeState::Submitted { request, resubmit_at: now + RESUBMISSION_INTERVAL };
 
-        let replica_count = world.plan.scenario.replicas;
+        let replica_count = world.node_count;
         let first_index = self.entry_index.map_or(0, |index| index + 1);
         let candidates = (first_index..first_index + replica_count).map(|own| own % replica_count);
         self.entry_index = candidates.min_by_key(|&candidate| {
@@ -264,7 +328,7 @@ impl Operator {
 fn find_blocking_member(world: &World, planned: PlannedChange) -> Option<ReplicaId> {
     let mut members = world.invariants.unused_keys.list_blocking_members(planned.bank);
     members.retain(|&id| {
-        let machine = &world.machines[usize::from(id)];
+        let machine = &world.machines[usize::from(world.invariants.get_bank_node(id))];
         machine.is_byzantine || machine.process.is_none()
     });
     let is_refusal_final = planned.kind == ChangeKind::Rotation
@@ -275,10 +339,10 @@ fn find_blocking_member(world: &World, planned: PlannedChange) -> Option<Replica
 
 /// Completes the executed change with `number`, once the runbook permits it.
 fn complete_change(world: &mut World, change: &mut Change, number: usize) {
-    let PlannedChange { bank, kind, .. } = change.planned;
+    let (node, kind) = (change.node, change.planned.kind);
     let (height, _) = world.invariants.key_changes[number - 1];
-    let replicas = world.machines[..world.plan.scenario.replicas].iter();
-    let mut others = replicas.filter(|machine| machine.id != bank);
+    let replicas = world.machines[..world.node_count].iter();
+    let mut others = replicas.filter(|machine| machine.id != node);
     // The condition of `wulan admin submit`, which Byzantine members meet early.
     let confirmations = (others.clone()).filter(|machine| {
         let status = machine
@@ -291,7 +355,8 @@ fn complete_change(world: &mut World, change: &mut Change, number: usize) {
             "starting_replica_confirms_change",
             is_starting && kind == ChangeKind::Rotation,
         );
-        machine.is_byzantine || status.is_some()
+        world.keys.committee.find_node(machine.id).is_some()
+            && (machine.is_byzantine || status.is_some())
     });
     let is_confirmed = confirmations.count() > world.keys.committee.get_fault_bound();
     let witness =
@@ -303,8 +368,8 @@ fn complete_change(world: &mut World, change: &mut Change, number: usize) {
     if let Some(witness) = witness.filter(|_| is_confirmed || kind != ChangeKind::Rotation) {
         let history = witness.disk.key_history.clone();
         keep_longer_history(&mut world.change_file, history);
-        install_keys(world, bank, change.key_index);
-        world.machines[usize::from(bank)].is_byzantine &= kind != ChangeKind::Theft;
+        install_keys(world, node, change.key_index);
+        world.machines[usize::from(node)].is_byzantine &= kind != ChangeKind::Theft;
         change.state = ChangeState::Complete;
     }
 }
@@ -317,8 +382,8 @@ pub(super) fn keep_longer_history(
     *history = candidates.max_by_key(|candidate| candidate.get_change_count());
 }
 
-fn install_keys(world: &mut World, bank: ReplicaId, key_index: u32) {
-    let index = MachineIndex::from(bank);
+fn install_keys(world: &mut World, node: ReplicaId, key_index: u32) {
+    let index = MachineIndex::from(node);
     if std::mem::replace(&mut world.machines[index].key_index, key_index) == key_index {
         return;
     }
@@ -337,7 +402,7 @@ fn install_keys(world: &mut World, bank: ReplicaId, key_index: u32) {
 /// Gives the file of changes to each replica that shares no valid key with a correct peer.
 fn copy_change_file(world: &mut World) {
     let Some(file) = world.change_file.clone() else { return };
-    let indexes = 0..world.plan.scenario.replicas;
+    let indexes = 0..world.node_count;
     for index in indexes.clone() {
         let is_source = |peer: MachineIndex| {
             let (own, other) = (&world.machines[index], &world.machines[peer]);

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use wulan_consensus::Message;
 use wulan_replica::{PeerMessage, ReplicaConfig};
-use wulan_types::{MILLISECOND, Micros, Parameters, Policy, ReplicaId, SECOND, VoteKind};
+use wulan_types::{MILLISECOND, Micros, NodeId, Parameters, Policy, ReplicaId, SECOND, VoteKind};
 
 use super::adversary::Strategy;
 use super::hardware::{ClusterHardware, Hardware};
@@ -103,15 +103,22 @@ pub enum ChangeKind {
     /// Replaces all keys of one of the f faulty members. Its replica restarts with them at once,
     /// and is correct from then on. A thief uses the old keys wherever a link accepts them.
     Theft,
-    /// Makes the bank's member an observer. No plan has it together with twins or an adversary.
+    /// Makes the bank's member an observer.
     Removal,
     /// Makes that observer a member again.
     Admission,
+    /// Adds a node with this number, which is above those of the genesis, and makes it the bank's
+    /// member. A bank that the genesis lacks is added first.
+    NewNode(NodeId),
 }
 
 impl ChangeKind {
     pub(super) fn replaces_keys(self) -> bool {
         matches!(self, Self::Rotation | Self::Theft)
+    }
+
+    pub(super) fn changes_seat(self) -> bool {
+        matches!(self, Self::Removal | Self::Admission | Self::NewNode(_))
     }
 }
 
@@ -292,6 +299,30 @@ impl Plan {
         self.hardware.validate_contents()?;
         self.member_hardware.values().try_for_each(Hardware::validate_contents)?;
         self.scenario.validate_contents()
+    }
+
+    /// Lists the bank of each node. A number that no change uses is that of a spare machine.
+    pub(super) fn list_node_banks(&self) -> Vec<ReplicaId> {
+        let mut banks = Vec::from_iter(0..self.scenario.replicas as ReplicaId);
+        for change in &self.changes {
+            if let ChangeKind::NewNode(node) = change.kind {
+                banks.resize(banks.len().max(usize::from(node) + 1), 0);
+                banks[usize::from(node)] = change.bank;
+            }
+        }
+        banks
+    }
+
+    /// Returns whether a change of `bank` satisfies `predicate`.
+    pub(super) fn has_change(&self, bank: ReplicaId, predicate: fn(ChangeKind) -> bool) -> bool {
+        self.changes.iter().any(|change| change.bank == bank && predicate(change.kind))
+    }
+
+    /// Returns f of the smallest committee that the changes can cause, in any order.
+    pub(super) fn get_min_fault_bound(&self) -> usize {
+        let banks = 0..self.scenario.replicas as ReplicaId;
+        let kept = banks.filter(|&bank| !self.has_change(bank, |kind| kind == ChangeKind::Removal));
+        wulan_types::get_fault_bound(kept.count().max(wulan_types::MIN_REPLICAS))
     }
 
     pub(super) fn get_hardware(&self, member: ReplicaId) -> Hardware {

@@ -142,7 +142,12 @@ impl Progress {
         let correct: Vec<_> =
             correct.filter(|machine| machine.process.is_some()).map(|machine| machine.id).collect();
         check.check_decisions(world.queue.now, &world.invariants, &correct)?;
-        let probes = check.check_requests(world.queue.now, &correct, &terminals.records)?;
+        // Only the banks of the genesis have terminals.
+        let seats = world.keys.committee.seats.iter().filter(|seat| {
+            correct.contains(&seat.node) && usize::from(seat.bank) < world.plan.scenario.replicas
+        });
+        let banks = Vec::from_iter(seats.map(|seat| seat.bank.0));
+        let probes = check.check_requests(world.queue.now, &banks, &terminals.records)?;
         self.slowest_settlement = check.slowest_settlement;
         if let Some(finished_at) = check.finished_at {
             let lagging = correct.iter().find(|&&id| !has_exported(world, id, &terminals.records));
@@ -173,7 +178,7 @@ pub(super) fn start_phase(world: &mut World, index: usize) {
 }
 
 fn record_view_changes(world: &mut World, phase_index: usize) {
-    for machine in &world.machines[..world.plan.scenario.replicas] {
+    for machine in &world.machines[..world.node_count] {
         let replica_id = Some(machine.id);
         let usage = &mut world.observations.usage;
         let earlier = usage.iter().filter(|usage| usage.replica_id == replica_id);
@@ -257,7 +262,9 @@ fn submit_probes(
 ) -> CheckResult {
     let mut members =
         statuses.iter().filter(|status| find_lane_position(status, status.node_id).is_some());
-    members.try_for_each(|status| terminals.submit_probe(world, status.node_id))
+    members.try_for_each(|status| {
+        terminals.submit_probe(world, world.machines[usize::from(status.node_id)].bank)
+    })
 }
 
 fn check_absences(world: &World, terminals: &Terminals) -> CheckResult {

@@ -55,6 +55,7 @@ impl<'a> Router<'a> {
         let Some(process) = &world.machines[index].process else { return Ok(()) };
         let (roster, first_position) =
             (process.roster.clone(), process.committee.get_first_lane_position());
+        let has_latest_seats = world.invariants.has_latest_seats(&process.committee);
         let from = world.machines[index].id;
         let sender = Sender {
             node: from,
@@ -64,7 +65,8 @@ impl<'a> Router<'a> {
         if world.machines[index].is_faulty() {
             world.invariants.record_faulty_message(sender.index, &message);
         }
-        let Some(message) = self.filter_message(world, from, message) else {
+        let member = roster.find_member(from).filter(|_| has_latest_seats);
+        let Some(message) = self.filter_message(world, member, message) else {
             return Ok(());
         };
         if !self.thief.filter_message(world, index, to, &message) {
@@ -173,7 +175,7 @@ impl<'a> Router<'a> {
         extra_delay: Micros,
     ) {
         let (from, noise) = (world.machines[index].id, &world.plan.noise);
-        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if !batch.get_assigned_form(peer).contains_form(batch.get_form()));
+        let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if !batch.get_assigned_form(world.machines[usize::from(peer)].bank).contains_form(batch.get_form()));
         world.counts.hedge_count += usize::from(is_hedge && !world.machines[index].is_byzantine);
         let is_listening = |&target: &MachineIndex| {
             world.machines[target].process.is_some()
@@ -221,12 +223,16 @@ impl<'a> Router<'a> {
         call: impl FnOnce(&mut Adversary, &mut Context) -> T,
     ) -> Option<T> {
         let adversary = self.adversary.as_mut()?;
+        let committee = world.keys.committee.clone();
+        adversary.follow_seats(&committee.seats);
+        let controlled =
+            adversary.get_controlled().iter().filter_map(|&node| committee.find_node(node));
         let mut context = Context {
             now: world.queue.now,
             keys: &world.keys,
             invariants: &world.invariants,
             rng: &mut world.rng,
-            controlled: adversary.get_controlled().iter().map(|member| 1 << member).sum(),
+            controlled: controlled.map(|member| 1 << member).sum(),
             injections: Vec::new(),
             submissions: Vec::new(),
             proposal_count: 0,
@@ -247,29 +253,29 @@ impl<'a> Router<'a> {
             );
         }
         for Injection { from, to, message, delay } in injections {
-            world.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
+            let node = committee.get_node(from);
+            world.trace_event(node.into(), format_args!("is made to send to {to:?}: {message:?}"));
             world.invariants.record_faulty_message(from, &message);
             world.invariants.observe_message(world.queue.now, &message);
             let Some(message) = self.transcoder.transcode_forgery(message) else { continue };
             for peer in
-                world.list_nodes().filter(|&peer| peer != from && to.is_none_or(|to| to == peer))
+                committee.get_ids().filter(|&peer| peer != from && to.is_none_or(|to| to == peer))
             {
-                self.inject_message(world, from, peer, &message, delay);
+                self.inject_message(world, node, committee.get_node(peer), &message, delay);
             }
         }
         Some(result)
     }
 
-    /// Returns what is sent in place of a message of the process of `from`.
+    /// Returns what is sent in place of a message of the process with the index `from` in the latest
+    /// committee.
     fn filter_message(
         &mut self,
         world: &mut World,
-        from: ReplicaId,
+        from: Option<ReplicaId>,
         message: PeerMessage,
     ) -> Option<PeerMessage> {
-        if self.adversary.is_none() {
-            return Some(message);
-        }
+        let Some(from) = from.filter(|_| self.adversary.is_some()) else { return Some(message) };
         self.call_adversary(world, |adversary, context| {
             adversary.filter_message(context, from, message)
         })?

@@ -24,6 +24,10 @@ use crate::scenario::{
 const ADVERSARY_FRACTION: f64 = 0.4;
 /// The share of the other runs that check the bounds of a stable network.
 const STABLE_FRACTION: f64 = 1.0 / 3.0;
+/// One seed in this many changes the members.
+const SEAT_CHANGE_PERIOD: u64 = 4;
+/// About the time in which a new node becomes a member.
+const ADMISSION_DURATION_S: f64 = 2.0;
 /// The share of runs with an incident. It doubles for runs with changes.
 const INCIDENT_FRACTION: f64 = 0.3;
 
@@ -69,6 +73,8 @@ pub struct SampleOptions {
     pub has_max_byzantine: bool,
     /// Gives the run the adversary.
     pub has_adversary: bool,
+    /// Makes the run change the members.
+    pub has_seat_changes: bool,
 }
 
 struct PlanSampler {
@@ -108,6 +114,13 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if let Some(strategy) = &adversary {
         sampler.extend_for_steps(&mut scenario, strategy);
     }
+    // One seed in seven has the genesis of an earlier release, which cannot change its members.
+    let has_old_rules = seed % 7 == 6 && !options.has_seat_changes;
+    let has_seat_changes =
+        options.has_seat_changes || (!has_old_rules && seed / 7 % SEAT_CHANGE_PERIOD == 3);
+    if has_seat_changes {
+        sampler.add_light_phase(&mut scenario, ADMISSION_DURATION_S);
+    }
     let is_stable = has_adversary || sampler.rng.random_bool(STABLE_FRACTION);
     let stable_duration_us = is_stable.then(|| sampler.add_stable_phase(&mut scenario));
     // The last phase's links stay after the healing, and must carry the protocols' own traffic.
@@ -127,9 +140,8 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if seed.is_multiple_of(15) && scenario.replicas == 4 {
         parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
     }
-    // One seed in seven has the genesis of an earlier release.
     parameters.rules_version =
-        Some(if seed % 7 == 6 { 4 } else { wulan_types::LATEST_RULES_VERSION });
+        Some(if has_old_rules { 4 } else { wulan_types::LATEST_RULES_VERSION });
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = if has_adversary {
         Vec::new()
@@ -183,7 +195,9 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         twins,
     };
     sampler.add_storage(&mut plan);
-    sampler.add_seat_changes(&mut plan);
+    if has_seat_changes {
+        sampler.add_seat_changes(&mut plan);
+    }
     if sampler.has_clock_jump {
         start_with_wrong_clocks(&mut plan);
     }
@@ -210,6 +224,11 @@ fn start_with_wrong_clocks(plan: &mut Plan) {
 impl PlanSampler {
     fn choose_item<T: Copy>(&mut self, items: &[T]) -> T {
         *items.choose(&mut self.rng).expect("items is not empty")
+    }
+
+    fn add_light_phase(&mut self, scenario: &mut Scenario, duration_s: f64) {
+        let phase = self.sample_phase(scenario.phases.len());
+        scenario.phases.push(Phase { duration_s, rate: Rate::Constant(10.0), ..phase });
     }
 
     fn sample_replicas(&mut self, count: usize) -> Vec<ReplicaId> {

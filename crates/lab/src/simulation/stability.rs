@@ -190,6 +190,8 @@ impl StabilityCheck {
             for reason in &record.decision.reasons {
                 // Evidence is checked in every stage, and a repaired member may have caused some.
                 if let Reason::LeaderFailed { leader, failure } = reason {
+                    let committee = invariants.get_committee().get_at_epoch(record.input.epoch);
+                    let leader = &committee.get_node(*leader);
                     require!(
                         !correct.contains(leader)
                             || now <= self.exempt_until[usize::from(*leader)]

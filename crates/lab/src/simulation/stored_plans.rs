@@ -64,6 +64,7 @@ fn create_candidate(stored: &Plan, offset: u64) -> Plan {
     let options = SampleOptions {
         replica_count: Some(stored.scenario.replicas),
         has_adversary: stored.adversary.is_some(),
+        has_seat_changes: stored.changes.iter().any(|change| change.kind.changes_seat()),
         ..SampleOptions::default()
     };
     Plan { required_marks: stored.required_marks.clone(), ..sample_plan(seed, options) }

@@ -51,6 +51,8 @@ pub(super) struct Terminals {
     arrivals: Arrivals,
     /// Created on first use.
     terminals: Vec<Option<Box<Terminal>>>,
+    /// What each of `terminals` knows of the committee.
+    views: BTreeMap<TerminalIndex, Arc<Cluster>>,
     pending: BTreeMap<(TerminalIndex, Ticket), Pending>,
     /// The requests that are due for a deliberate retry, by record index.
     repeats: BTreeMap<usize, Request>,
@@ -68,6 +70,7 @@ impl Terminals {
                 .expect("a workload creates a valid genesis"),
             arrivals: workload.create_arrivals(indexes.clone().collect()),
             terminals: indexes.map(|_| None).collect(),
+            views: BTreeMap::new(),
             pending: BTreeMap::new(),
             repeats: BTreeMap::new(),
             workload,
@@ -78,10 +81,18 @@ impl Terminals {
         self.terminals[index as usize].get_or_insert_with(|| {
             let signer = self.workload.create_signer(&HashScheme, index);
             let cluster = self.cluster.create_independent_view();
+            self.views.insert(index, cluster.clone());
             let mut terminal = Terminal::new(cluster, signer, self.workload.get_bank(index));
             terminal.set_unix_time(0, UNIX_START);
             Box::new(terminal)
         })
+    }
+
+    /// Returns the node whose address terminal `index` has for `bank`.
+    fn resolve_bank(&self, world: &World, index: TerminalIndex, bank: ReplicaId) -> ReplicaId {
+        let committee = self.views[&index].get_committee();
+        let member = committee.find_replica(BankId(bank));
+        member.map_or_else(|| world.invariants.get_bank_node(bank), |id| committee.get_node(id))
     }
 
     /// Returns the number of submissions that are in flight or due.
@@ -136,7 +147,7 @@ impl Terminals {
                         send_to_replica(
                             world,
                             index,
-                            replica,
+                            self.resolve_bank(world, index, replica),
                             ClientMessage::Request(request),
                             None,
                         );
@@ -164,10 +175,18 @@ impl Terminals {
                     from.into(),
                     format_args!("answers terminal {index}: {message:?}"),
                 );
-                self.get_terminal(index).handle_message(now, from, *message);
+                self.get_terminal(index).handle_message(
+                    now,
+                    world.machines[usize::from(from)].bank,
+                    *message,
+                );
             }
             TerminalEvent::Disconnect { from, failure } => {
-                self.get_terminal(index).handle_disconnected(now, from, failure);
+                self.get_terminal(index).handle_disconnected(
+                    now,
+                    world.machines[usize::from(from)].bank,
+                    failure,
+                );
             }
         }
         self.flush_terminal(world, index)
@@ -205,7 +224,7 @@ impl Terminals {
         let terminal = self.get_terminal(index);
         let ticket = terminal.submit_request(world.queue.now, request.clone(), replica, timeout);
         for standby in terminal.select_standby_replicas(world.queue.now) {
-            connect_standby(world, index, standby);
+            connect_standby(world, index, self.resolve_bank(world, index, standby));
         }
         let record_index = self.records.len();
         self.records.push(record);
@@ -342,6 +361,7 @@ impl Terminals {
         for output in self.get_terminal(index).drain_outputs().collect::<Vec<_>>() {
             match output {
                 Output::Send { replica, message, hedge_age } => {
+                    let replica = self.resolve_bank(world, index, replica);
                     world.trace_event(
                         replica.into(),
                         format_args!("is sent by terminal {index}: {message:?}"),

@@ -53,7 +53,9 @@ pub(super) struct World<'a> {
     pub rng: ChaCha8Rng,
     pub queue: EventQueue,
     pub links: Links,
+    /// One for each node, and then the second copies of the twins.
     pub machines: Vec<Machine>,
+    pub node_count: usize,
     pub certified_blocks: CertifiedBlocks,
     pub history: HistoryCheck,
     pub pruning: PruningCheck,
@@ -99,9 +101,13 @@ impl<'a> World<'a> {
                     if fault.kind.is_byzantine() && fault.replicas.may_include(id))
                 })
         };
-        let machines = keys.committee.get_ids().chain(plan.twins.iter().copied()).zip(0..).map(
+        let node_banks = plan.list_node_banks();
+        let node_count = node_banks.len();
+        let machines = (0..node_count as ReplicaId).chain(plan.twins.iter().copied()).zip(0..).map(
             |(id, index)| Machine {
                 id,
+                bank: node_banks[usize::from(id)],
+                is_spare: usize::from(id) >= plan.scenario.replicas,
                 disk: Disk::new(plan.seed.rotate_left(8) ^ index),
                 faults: may_be_byzantine(id).then(Default::default),
                 is_byzantine: plan.twins.contains(&id),
@@ -119,12 +125,13 @@ impl<'a> World<'a> {
             queue: EventQueue::new(plan.noise.tick_us),
             links: Links::new(plan),
             machines: machines.collect(),
+            node_count,
             certified_blocks: CertifiedBlocks::new(),
-            history: HistoryCheck::new(plan.scenario.replicas),
+            history: HistoryCheck::new(plan.scenario.replicas, node_count),
             pruning: PruningCheck::new(plan.parameters.retention.unwrap_or_default()),
             start_violation: None,
             workload,
-            invariants: Invariants::new(&keys.genesis, keys.committee.clone()),
+            invariants: Invariants::new(&keys.genesis, keys.committee.clone(), node_count),
 
             twin_partition: &[],
             stolen_keys: Vec::new(),
@@ -141,9 +148,8 @@ impl<'a> World<'a> {
         }
     }
 
-    /// Lists the genesis members. The number of each is also that of its bank and of its node.
     pub fn list_nodes(&self) -> std::ops::Range<ReplicaId> {
-        0..self.plan.scenario.replicas as ReplicaId
+        0..self.node_count as ReplicaId
     }
 
     /// Returns the chain's latest change, once any replica has certified it.
@@ -203,6 +209,12 @@ impl<'a> World<'a> {
         self.invariants.get_key_index(member, self.invariants.key_changes.len())
     }
 
+    /// Returns the index of the admin key that the chain has for `bank`.
+    pub fn get_admin_index(&self, bank: ReplicaId) -> u32 {
+        let nodes = self.machines[..self.node_count].iter().filter(|own| own.bank == bank);
+        nodes.map(|machine| self.get_key_index(machine.id)).sum()
+    }
+
     /// Returns the members that count among the f faults.
     pub fn list_faulty_members(&self) -> ReplicaSet {
         let faulty = self.machines.iter().filter(|own| own.is_byzantine || own.is_under_repair());
@@ -213,7 +225,7 @@ impl<'a> World<'a> {
     pub fn permits_payload_loss(&self) -> bool {
         !self.plan.operator.waits_for_rebuilds
             || self.history.list_faulty_members(&self.machines).get_count()
-                < self.keys.committee.get_fault_bound()
+                < self.plan.get_min_fault_bound()
     }
 
     pub fn is_link_authenticated(&self, first: MachineIndex, second: MachineIndex) -> bool {
@@ -225,7 +237,7 @@ impl<'a> World<'a> {
 
     /// A twin has only the keys of the genesis.
     pub fn select_twin(&self, source: MachineIndex, target: ReplicaId) -> Option<MachineIndex> {
-        let (twins, replica_count) = (&self.plan.twins, self.plan.scenario.replicas);
+        let (twins, replica_count) = (&self.plan.twins, self.node_count);
         if twins.is_empty() {
             return Some(usize::from(target));
         }

@@ -156,10 +156,10 @@ fn change_whose_parent_only_a_minority_has_moves_no_member() {
 /// After its vote for the change's block, one replica gets no consensus message of that epoch, and no
 /// copy of that block before it has entered the next committee.
 #[test]
-fn voter_fetches_the_last_block_from_the_next_committee_under_every_protocol() {
+fn voter_that_gets_the_last_block_from_nobody_reaches_the_next_committee_under_every_protocol() {
     for protocol in ProtocolKind::ALL {
         let mut plan = create_handover_plan(4, protocol);
-        // A snapshot would skip the block.
+        // Only the handover itself causes a snapshot.
         plan.parameters.snapshot_interval_us = 3_600 * SECOND;
         let (header, mut voter, mut has_entered) = (find_change_header(&plan), None, false);
         run_scripted(&plan, |transit| {
@@ -177,11 +177,10 @@ fn voter_fetches_the_last_block_from_the_next_committee_under_every_protocol() {
                 PeerMessage::Consensus { epoch, .. } if *epoch == header.epoch => {
                     transit.delay = None
                 }
-
                 PeerMessage::TransferResponse {
                     response: TransferResponse::Metadata(blocks),
                     ..
-                } if !has_entered => {
+                } if (transit.get_status)(transit.to).unwrap().executed_height < header.height => {
                     blocks.retain(|block| block.certificate.header.height < header.height)
                 }
                 _ => {}

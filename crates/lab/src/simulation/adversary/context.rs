@@ -17,7 +17,7 @@ pub(in crate::simulation) struct Injection {
     pub delay: Micros,
 }
 
-/// What the adversary knows at one time, and what it outputs.
+/// What the adversary knows at one time, and what it outputs. Members have the indexes of `keys`.
 pub(in crate::simulation) struct Context<'a> {
     pub now: Micros,
     pub keys: &'a TestCluster,
@@ -38,6 +38,10 @@ impl Context<'_> {
 
     pub fn list_controlled(&self) -> Vec<ReplicaId> {
         self.keys.committee.get_ids().filter(|&member| self.controls_member(member)).collect()
+    }
+
+    pub fn list_controlled_banks(&self) -> Vec<ReplicaId> {
+        self.list_controlled().into_iter().map(|id| self.keys.committee.get_bank(id).0).collect()
     }
 
     pub fn broadcast_message(&mut self, from: ReplicaId, message: PeerMessage, delay: Micros) {

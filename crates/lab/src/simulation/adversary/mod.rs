@@ -9,7 +9,7 @@ mod strategy;
 mod terminals;
 
 use wulan_replica::PeerMessage;
-use wulan_types::{Micros, ReplicaId};
+use wulan_types::{Micros, ReplicaId, Seat};
 
 use self::context::Context;
 use self::leader::Leader;
@@ -22,7 +22,9 @@ pub(super) struct Adversary<'a> {
     leader: Option<Leader<'a>>,
     rounds: Option<RoundAttacker<'a>>,
     terminals: Option<Terminals>,
-    /// In the order of their compromise.
+    /// The committee whose indexes `leader` has.
+    seats: Vec<Seat>,
+    /// Nodes, in the order of their compromise.
     controlled: Vec<ReplicaId>,
     next_step_index: usize,
     /// The target of the next step, and when that step is due.
@@ -36,9 +38,18 @@ impl<'a> Adversary<'a> {
             leader: strategy.leader.as_ref().map(|leader| Leader::new(leader, replica_count)),
             rounds: strategy.rounds.as_ref().map(RoundAttacker::new),
             terminals: strategy.request_interval_us.map(Terminals::new),
+            seats: Seat::list_first(replica_count),
             controlled: Vec::new(),
             next_step_index: 0,
             target: None,
+        }
+    }
+
+    /// Forgets the lanes and the terms of other `seats`.
+    pub fn follow_seats(&mut self, seats: &[Seat]) {
+        if self.seats != seats {
+            self.seats = seats.to_vec();
+            self.leader = self.strategy.leader.as_ref().map(|own| Leader::new(own, seats.len()));
         }
     }
 

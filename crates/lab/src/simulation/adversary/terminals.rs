@@ -53,7 +53,7 @@ impl Terminals {
             return;
         }
         self.next_at = context.now + self.interval;
-        let Some(&bank) = context.list_controlled().choose(context.rng) else { return };
+        let Some(&bank) = context.list_controlled_banks().choose(context.rng) else { return };
         let mut sampler = Sampler { context, bank };
         let (created_at, replica) = (sampler.sample_creation_time(), sampler.sample_bank());
         let submissions = match sampler.context.rng.random_range(0..8) {
@@ -273,8 +273,8 @@ impl Sampler<'_, '_> {
         };
         let digest = proposal.compute_digest(&keys.committee.cluster_id);
         let banks = match self.context.rng.random() {
-            true => keys.committee.get_ids().collect(),
-            false => self.context.list_controlled(),
+            true => keys.committee.seats.iter().map(|seat| seat.bank.0).collect(),
+            false => self.context.list_controlled_banks(),
         };
         let approvals = banks
             .into_iter()

@@ -4,7 +4,7 @@ use rand::RngExt;
 use wulan_types::{MILLISECOND, Micros, ReplicaId, get_fault_bound, get_quorum};
 
 use super::{BYZANTINE_FAULTS, PlanSampler, TRAFFIC_CLASSES};
-use crate::scenario::{FaultKind, FaultTargets, Rate, Scenario};
+use crate::scenario::{FaultKind, FaultTargets, Scenario};
 use crate::simulation::adversary::{
     Closing, DeliveryRule, Group, LeaderStrategy, RoundAttack, RoundStrategy, Step, StepAction,
     Strategy, Target, TipChoice, VoteAttack,
@@ -56,10 +56,7 @@ impl PlanSampler {
         let wipe_count =
             steps.filter(|step| !matches!(step.action, StepAction::Compromise(_))).count();
         if wipe_count > 0 {
-            let mut phase = self.sample_phase(scenario.phases.len());
-            (phase.duration_s, phase.rate) =
-                (REJOIN_DURATION_S * wipe_count as f64, Rate::Constant(10.0));
-            scenario.phases.push(phase);
+            self.add_light_phase(scenario, REJOIN_DURATION_S * wipe_count as f64);
         }
     }
 

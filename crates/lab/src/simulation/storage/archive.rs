@@ -112,7 +112,7 @@ pub fn run_archive(world: &World, index: MachineIndex) {
         }
     }
     if let Some(reader) =
-        sources.values().find_map(|own| restore_segment(own, cluster_id, machine.id))
+        sources.values().find_map(|own| restore_segment(own, cluster_id, machine.bank))
     {
         mark_coverage("archive_restores_segment", true);
         state.add_segment(reader);

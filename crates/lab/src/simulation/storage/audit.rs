@@ -81,7 +81,7 @@ impl<'a> Audit<'a> {
         let Some(stored) = stored else { return vec![MissingPart::Block] };
         (stored.batches.iter().zip(&expected.batches))
             .filter(|(own, other)| {
-                own.id != other.id || !own.contains_share(self.machines[index].id)
+                own.id != other.id || !own.contains_share(self.machines[index].bank)
             })
             .map(|(_, batch)| MissingPart::Share(batch))
             .collect()
@@ -102,7 +102,7 @@ impl<'a> Audit<'a> {
         let Some(directory) = self.unsynced_directories[index].get_or_init(open_directory) else {
             return true;
         };
-        let bank = wulan_types::BankId(self.machines[index].id);
+        let bank = wulan_types::BankId(self.machines[index].bank);
         let own_entries = expected.block.entries.iter().filter(|entry| entry.has_request_for(bank));
         let own_digests = Vec::from_iter(own_entries.map(|entry| entry.request_digest));
         let own_requests = directory.read_requests(&expected.block, &own_digests);

@@ -75,8 +75,8 @@ fn is_healthy(status: &ReplicaStatus, index: MachineIndex) -> bool {
 }
 
 impl HistoryCheck {
-    pub fn new(member_count: usize) -> Self {
-        let members = vec![Member::default(); member_count];
+    pub fn new(member_count: usize, node_count: usize) -> Self {
+        let members = vec![Member::default(); node_count];
         Self { fault_bound: get_fault_bound(member_count), members, ..Self::default() }
     }
 
@@ -213,7 +213,7 @@ impl HistoryCheck {
             };
             let indexes = Vec::from_iter(overdue_indexes.iter().filter(is_known));
             require!(
-                margin + indexes.len() as i64 <= self.fault_bound as i64
+                margin + indexes.len() as i64 <= get_fault_bound(status.members.len()) as i64
                     && !indexes.iter().any(|&&index| is_healthy(status, index)),
                 "false margin: replica {observer} reports {margin} and {:?}, but {indexes:?} lack blocks",
                 status.member_health

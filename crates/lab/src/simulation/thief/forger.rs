@@ -8,12 +8,13 @@ use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::{PeerMessage, TransferRequest};
 use wulan_types::{
-    AccountId, BankId, Batch, BatchId, BlockCertificate, BlockHeader, Cut, Digest, Epoch, Height,
-    Keyring, Operation, ReplicaId, Request, SEQUENCE_BITS, Signable, SignatureSet, Slot, Tip, View,
-    compute_summary_digest, get_incarnation, testing,
+    AccountId, BankId, Batch, BatchId, BlockCertificate, BlockHeader, Committee, Cut, Digest,
+    Epoch, Height, Keyring, Operation, ReplicaId, Request, SEQUENCE_BITS, Signable, SignatureSet,
+    Slot, Tip, View, compute_summary_digest, get_incarnation, testing,
 };
 
 use super::MemberKey;
+use crate::simulation::ChangeKind;
 use crate::simulation::queue::{MachineIndex, UNIX_START};
 use crate::simulation::world::World;
 
@@ -23,6 +24,8 @@ pub(super) const FORGED_POSITION_STRIDE: u64 = 32;
 /// What a forged message is about.
 #[derive(Clone)]
 pub(super) struct Subject {
+    /// Gives the indexes.
+    pub committee: Arc<Committee>,
     pub epoch: Epoch,
     pub view: View,
     pub slot: Slot,
@@ -44,9 +47,23 @@ impl Subject {
             Some((block, _)) => (block.header.epoch, block.header.slot),
             None => world.invariants.get_next_slot(),
         };
-        let lane_positions = status.members.iter().map(|member| member.lane_position).collect();
+        let own_committee = &world.machines[index].process.as_ref()?.committee;
+        let is_latest = world.invariants.has_latest_seats(own_committee);
+        let committee = Arc::clone(if is_latest { &world.keys.committee } else { own_committee });
+        let get_position =
+            |id: usize| status.members.get(id).map_or(0, |member| member.lane_position);
+        let lane_positions = (0..committee.get_size()).map(get_position).collect();
         let view = status.view;
-        Some(Self { epoch, view, slot, height, lane_positions, incarnation_lead: 0, request: None })
+        Some(Self {
+            committee,
+            epoch,
+            view,
+            slot,
+            height,
+            lane_positions,
+            incarnation_lead: 0,
+            request: None,
+        })
     }
 
     /// Returns a subject that is `lead` epochs, heights and incarnations later.
@@ -84,15 +101,19 @@ impl Subject {
 /// Creates the parts of one message.
 pub(super) struct Forger<'a> {
     pub world: &'a World<'a>,
+    pub node: wulan_types::NodeId,
     pub keyring: Keyring,
     pub subject: &'a Subject,
     active_keys: &'a [MemberKey],
     receivers: &'a [MachineIndex],
 }
 
-pub(super) fn create_keyring(world: &World, key: MemberKey) -> Keyring {
+/// A node outside `committee` claims the index of a member.
+pub(super) fn create_keyring(world: &World, committee: &Arc<Committee>, key: MemberKey) -> Keyring {
     let signer = world.keys.create_signer("signing", key.member, key.index);
-    Keyring { committee: world.keys.committee.clone(), own_id: key.member, signer }
+    let own_id =
+        committee.find_node(key.member).unwrap_or(key.member % committee.get_size() as ReplicaId);
+    Keyring { committee: committee.clone(), own_id, signer }
 }
 
 impl<'a> Forger<'a> {
@@ -103,14 +124,20 @@ impl<'a> Forger<'a> {
         receivers: &'a [MachineIndex],
         subject: &'a Subject,
     ) -> Self {
-        Self { world, keyring: create_keyring(world, key), subject, active_keys, receivers }
+        let keyring = create_keyring(world, &subject.committee, key);
+        Self { world, node: key.member, keyring, subject, active_keys, receivers }
     }
 
     /// Returns whether the thief may sign with `key`. A retired key is no fault only for a replica
     /// that knows of its retirement.
     pub fn holds_key(&self, key: MemberKey) -> bool {
+        let bank = self.world.machines[usize::from(key.member)].bank;
+        let may_return = self.world.plan.has_change(bank, |kind| kind == ChangeKind::Admission);
+        let removal = self.world.invariants.removals.get(&key.member).filter(|_| !may_return);
         let knows_retirement = |&receiver: &MachineIndex| {
+            let known_count = self.world.machines[receiver].known_change_count;
             self.world.get_pinned_index(receiver, key.member) > key.index
+                || removal.is_some_and(|&number| known_count >= number)
         };
         self.active_keys.contains(&key)
             || (self.world.plan.thief.holds_all_faulty_keys
@@ -125,13 +152,13 @@ impl<'a> Forger<'a> {
     ) -> SignatureSet {
         let committee = self.keyring.committee.get_at_epoch(epoch);
         let change_count = committee.get_change_count() as usize;
-        let keys = committee.get_ids().map(|member| MemberKey {
-            member,
-            index: self.world.invariants.get_key_index(member, change_count),
+        let keys = committee.seats.iter().map(|seat| MemberKey {
+            member: seat.node,
+            index: self.world.invariants.get_key_index(seat.node, change_count),
         });
         let sign_value = |key: MemberKey| {
-            let signed = create_keyring(self.world, key).sign_value(create_value(key.member));
-            (key.member, signed.signature)
+            let keyring = create_keyring(self.world, committee, key);
+            (keyring.own_id, keyring.sign_value(create_value(keyring.own_id)).signature)
         };
         keys.filter(|&key| self.holds_key(key)).map(sign_value).collect()
     }
@@ -162,7 +189,8 @@ impl<'a> Forger<'a> {
     /// Returns a batch with [`Self::forge_request`]. No member's key signs its
     /// header, because the id covers the signature and must be the same for every sender.
     pub fn forge_batch(&self, lane: ReplicaId, position: u64) -> Arc<Batch> {
-        let keyring = create_keyring(self.world, MemberKey { member: lane, index: u32::MAX });
+        let signer = self.world.keys.create_signer("signing", lane, u32::MAX);
+        let keyring = Keyring { own_id: lane, signer, ..self.keyring.clone() };
         let parent = Tip { position: position.saturating_sub(1), digest: Digest::default() };
         Arc::new(Batch::sign(&keyring, parent, 0, Vec::new(), vec![self.forge_request()]))
     }

@@ -36,9 +36,14 @@ impl LaneWriter {
     }
 
     /// Returns whether a message of the process with `key` would disturb the thief's lane.
-    pub fn replaces_message(&mut self, key: MemberKey, message: &PeerMessage) -> bool {
+    pub fn replaces_message(
+        &mut self,
+        key: MemberKey,
+        lane: Option<wulan_types::ReplicaId>,
+        message: &PeerMessage,
+    ) -> bool {
         match message {
-            PeerMessage::Batch(batch) if batch.id.lane == key.member => {
+            PeerMessage::Batch(batch) if Some(batch.id.lane) == lane => {
                 // The first one passes, so that the thief knows a tip to continue from.
                 let tip = *self.process_tips.entry(key).or_insert(batch.id.get_tip());
                 self.tips.contains_key(&key) && batch.id.position > tip.position
@@ -59,6 +64,7 @@ impl Thief {
         present: &Subject,
     ) {
         let Some(full_form_count) = self.strategy.full_form_count else { return };
+        let Some(lane) = present.committee.find_node(key.member) else { return };
         let forger = Forger::new(world, key, &self.active_keys, receivers, present);
         let (writer, executed_position) = (&mut self.lane_writer, forger.get_own_position());
         let tip = writer.tips.entry(key).or_default();
@@ -73,7 +79,7 @@ impl Thief {
         }
         let position = tip.position + 1;
         let batch = if writer.has_lost_key && position.is_multiple_of(FORGED_POSITION_STRIDE) {
-            forger.forge_batch(key.member, position)
+            forger.forge_batch(lane, position)
         } else {
             let batch = create_valid_batch(&forger, &mut self.rng, *tip);
             *tip = batch.id.get_tip();
@@ -95,7 +101,7 @@ impl Thief {
 }
 
 fn create_valid_batch(forger: &Forger, rng: &mut ChaCha8Rng, parent: Tip) -> Batch {
-    let (keyring, bank) = (&forger.keyring, forger.keyring.own_id);
+    let (keyring, bank) = (&forger.keyring, forger.keyring.get_own_bank().0);
     let read = Operation::Balance { account: AccountId { bank: BankId(bank), number: 0 } };
     let evidence = rng.random_bool(EVIDENCE_PROBABILITY).then(|| forge_evidence(forger, rng));
     let sign_batch =
@@ -115,9 +121,10 @@ fn forge_evidence(forger: &Forger, rng: &mut ChaCha8Rng) -> Option<Evidence> {
     let (_, change) = invariants.key_changes.choose(rng)?;
     let (member, lane_position) =
         (change.members.choose(rng)?.get_bank(), change.get_lane_position());
-    let index = invariants.get_key_index(member.0, change.number as usize).checked_sub(1)?;
-    let key = Some(MemberKey { member: member.0, index }).filter(|&key| forger.holds_key(key))?;
-    let keyring = create_keyring(forger.world, key);
+    let member = invariants.get_bank_node(member.0);
+    let index = invariants.get_key_index(member, change.number as usize).checked_sub(1)?;
+    let key = Some(MemberKey { member, index }).filter(|&key| forger.holds_key(key))?;
+    let keyring = create_keyring(forger.world, &forger.keyring.committee, key);
     let position = lane_position.checked_sub(1)? + rng.random_range(0..2);
     let [first, second] = [1, 2].map(|byte| Digest([byte; 32]));
     Some(if rng.random() {

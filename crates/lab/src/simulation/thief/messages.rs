@@ -202,7 +202,7 @@ impl Forger<'_> {
             }
             Variant::Readiness => {
                 let value =
-                    wulan_types::Readiness { node: keyring.own_id, ledger_time: unix_time, nonce };
+                    wulan_types::Readiness { node: self.node, ledger_time: unix_time, nonce };
                 PeerMessage::Readiness(Box::new(wulan_types::SignedReadiness {
                     signature: self.sign_at_height(&value).signature,
                     value,

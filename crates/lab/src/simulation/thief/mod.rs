@@ -56,7 +56,7 @@ impl Default for ThiefStrategy {
     }
 }
 
-/// One generation of a member's signing and transport keys.
+/// One generation of a node's signing and transport keys.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct MemberKey {
     pub member: ReplicaId,
@@ -143,10 +143,7 @@ impl Thief {
         keys.extend(controlled.map(|own| MemberKey { member: own.id, index: own.key_index }));
         keys.sort();
         keys.dedup();
-        // Its forgeries name members by their indexes in the genesis.
-        keys.retain(|&key| {
-            !world.invariants.has_changed_seats() && !list_receivers(world, key).is_empty()
-        });
+        keys.retain(|&key| !list_receivers(world, key).is_empty());
         let previous_keys = std::mem::replace(&mut self.active_keys, keys.clone());
         self.lane_writer.retain_keys(&keys);
         keys.retain(|key| !previous_keys.contains(key));
@@ -169,13 +166,13 @@ impl Thief {
         to: &Recipients,
         message: &PeerMessage,
     ) -> bool {
-        if self.active_keys.is_empty() || world.invariants.has_changed_seats() {
+        if self.active_keys.is_empty() {
             return true;
         }
         let machine = &world.machines[index];
         if machine.is_byzantine {
             let key = MemberKey { member: machine.id, index: machine.key_index };
-            return !self.lane_writer.replaces_message(key, message);
+            return !self.lane_writer.replaces_message(key, machine.find_member_index(), message);
         }
         // Between the execution of a change and its certificate, links still accept the old keys.
         let has_executed_change = matches!(message, PeerMessage::HeaderSignature(signature)
@@ -188,15 +185,9 @@ impl Thief {
             return true;
         }
         let mut keys = self.active_keys.clone();
+        let nodes = machine.process.as_ref().map_or(Vec::new(), |own| own.roster.list_nodes(to));
         keys.retain(|key| {
-            world.get_pinned_index(index, key.member) == key.index
-                && match to {
-                    Recipients::AllPeers => key.member != machine.id,
-                    Recipients::One(peer) => key.member == *peer,
-                    Recipients::Many(peers) | Recipients::Nodes(peers) => {
-                        peers.contains(&key.member)
-                    }
-                }
+            world.get_pinned_index(index, key.member) == key.index && nodes.contains(&key.member)
         });
         if !keys.is_empty()
             && let Some(present) = Subject::from_machine(world, index)
@@ -242,7 +233,8 @@ impl Thief {
             format_args!("is impersonated with key {} to {receivers:?}: {message:?}", key.index),
         );
         world.invariants.observe_message(departs_at, &message);
-        world.invariants.record_faulty_message(from, &message);
+        let lane = world.keys.committee.find_node(from).unwrap_or(wulan_types::NO_REPLICA);
+        world.invariants.record_faulty_message(lane, &message);
         world.counts.forgery_count += 1;
         let Some(message) = self.transcoder.transcode_forgery(message) else { return };
         for &receiver in receivers {
