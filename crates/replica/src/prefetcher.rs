@@ -32,6 +32,7 @@ impl Prefetcher {
         self.batches.retain(|batch| {
             // The lane may be one of a larger committee.
             let member = executor.state.members.get(usize::from(batch.id.lane));
+            wulan_types::mark_coverage("prefetch_skips_removed_lane", member.is_none());
             member.is_some_and(|member| batch.id.position > member.executed.position)
         });
         if !self.batches.is_empty() && self.job_count < MAX_JOB_COUNT {

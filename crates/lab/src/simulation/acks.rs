@@ -26,6 +26,7 @@ pub(super) struct AckCheck {
     pub faulty_members: ReplicaSet,
     /// The owner of each lane. All sets here hold nodes.
     pub nodes: Vec<ReplicaId>,
+    banks: Vec<ReplicaId>,
     pub first_position: u64,
 }
 
@@ -38,6 +39,7 @@ impl AckCheck {
             executed_positions: vec![0; replica_count],
             faulty_members,
             nodes: committee.seats.iter().map(|seat| seat.node).collect(),
+            banks: committee.seats.iter().map(|seat| seat.bank.0).collect(),
             first_position: committee.get_first_lane_position(),
         }
     }
@@ -138,9 +140,11 @@ impl AckCheck {
             !is_exempt
         };
         require!(!disk.has_unsynced_record(is_required), "acked one of {acks:?} before its sync");
+        let index = self.nodes.iter().position(|&node| node == sender);
+        let bank = self.banks[index.ok_or("acked a batch without being a member")?];
         for id in acks {
             let lacks_share = disk.find_open_batch(id).is_some_and(|batch| {
-                batch.is_coded() && !batch.contains_form(batch.get_assigned_form(sender))
+                batch.is_coded() && !batch.contains_form(batch.get_assigned_form(bank))
             });
             require!(!lacks_share, "acked {id:?} without its shard");
             // An ack says nothing about a parent at an executed position, which cannot execute again.

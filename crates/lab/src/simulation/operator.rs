@@ -97,7 +97,7 @@ impl Change {
             }
         };
         // A new bank cannot submit its own application.
-        let submitter = create_admin(bank % world.plan.scenario.replicas as ReplicaId);
+        let submitter = create_admin(if self.prerequisites.is_empty() { bank } else { 0 });
         Request::sign(&*submitter, cluster_id, created_at, operation, &[])
             .expect("the request is within the size limit")
     }

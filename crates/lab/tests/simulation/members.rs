@@ -1,7 +1,7 @@
 //! Members that leave the committee and enter it under load.
 
-use wulan_lab::scenario::FaultKind;
-use wulan_lab::simulation::ChangeKind::{Admission, Removal, Rotation};
+use wulan_lab::scenario::{FaultKind, Rate};
+use wulan_lab::simulation::ChangeKind::{Admission, NewNode, Removal, Rotation};
 use wulan_lab::simulation::{DisruptionKind, NEVER, RunOutcome, Traffic};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
@@ -126,4 +126,50 @@ fn restart_from_a_snapshot_of_a_smaller_committee_replays_the_new_lane() {
             .drop_if(is_admitted && matches!(transit.message, PeerMessage::SnapshotSignature(_)));
     });
     assert!(has_new_lane);
+}
+
+#[test]
+fn new_bank_joins_and_new_nodes_take_all_seats_while_a_thief_keeps_the_old_keys() {
+    let policy = Policy::FixedWith(ProtocolKind::Pbft, Replication::Coded);
+    let mut plan = create_plan(4, policy, 6 * SECOND);
+    (plan.scenario.request_bytes, plan.thief.holds_all_faulty_keys) = (1_024, true);
+    plan.scenario.phases[0].rate = Rate::Constant(10.0);
+    add_disruption(&mut plan, 1..NEVER, create_fault(FaultKind::Equivocate, &[0]));
+    let changes = [0, 1, 2, 3, 4].map(|bank| (300, bank, NewNode(9 - bank)));
+    add_changes(&mut plan, &changes);
+    add_changes(&mut plan, &[(300, 1, Rotation)]);
+    let outcome = run_checked(&plan);
+    let status = outcome.statuses.last().unwrap();
+    let nodes = Vec::from_iter(status.members.iter().map(|member| member.node_id));
+    assert_eq!(nodes, [9, 8, 7, 6, 5]);
+}
+
+/// Slow jobs keep batches of the last lane waiting for their prefetch until that lane is gone.
+#[test]
+fn batches_of_a_removed_lane_are_not_prefetched() {
+    let mut plan = create_plan(5, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(500.0);
+    plan.scenario.workload.reference_fraction = 1.0;
+    plan.parameters.synthetic_reference_count = 5 * wulan_ledger::REFERENCE_PAGE_LENGTH as u32;
+    plan.noise.mean_job_us = 100 * MILLISECOND;
+    plan.required_marks = vec!["prefetch_skips_removed_lane".into()];
+    add_changes(&mut plan, &[(600, 4, Removal)]);
+    assert_members(&run_checked(&plan), &[0, 1, 2, 3]);
+}
+
+/// It trails the members by many blocks for as long as the load lasts.
+#[test]
+fn candidate_behind_slow_links_becomes_ready_under_load() {
+    let duration = 8 * SECOND;
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), duration);
+    add_changes(&mut plan, &[(300, 4, NewNode(5))]);
+    let mut is_admitted = false;
+    run_scripted(&plan, |transit| {
+        let is_member = transit.keys.committee.find_node(5).is_some();
+        is_admitted |= is_member && transit.time < duration;
+        if !is_member && [transit.from, transit.to].contains(&5) {
+            transit.delay = Some(150 * MILLISECOND);
+        }
+    });
+    assert!(is_admitted);
 }
