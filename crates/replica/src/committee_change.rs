@@ -25,7 +25,7 @@ impl ChainState {
         self.seats.iter().position(|seat| seat.bank == bank).map(|index| index as ReplicaId)
     }
 
-    fn find_seat(&self, seat: Seat) -> Option<ReplicaId> {
+    pub fn find_seat(&self, seat: Seat) -> Option<ReplicaId> {
         self.find_bank(seat.bank).filter(|&id| self.seats[usize::from(id)] == seat)
     }
 

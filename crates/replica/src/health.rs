@@ -48,7 +48,7 @@ impl HealthInputs<'_> {
     pub fn find_state_id(&self, id: ReplicaId) -> Option<ReplicaId> {
         match self.context.phase {
             CommitteePhase::Current => Some(id),
-            _ => self.state.find_bank(self.context.get_committee().get_bank(id)),
+            _ => self.state.find_seat(self.context.get_committee().seats[usize::from(id)]),
         }
     }
 

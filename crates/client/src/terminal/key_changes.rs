@@ -1,4 +1,4 @@
-//! What a terminal does about changes of the members' keys.
+//! What a terminal does about changes of the members and their keys.
 
 use std::collections::BTreeMap;
 
@@ -19,6 +19,8 @@ const QUERY_INTERVAL: Micros = SECOND;
 pub(super) struct KeyTracker {
     /// When each replica was asked for changes, and how many were known then.
     queries: BTreeMap<ReplicaId, (Micros, u32)>,
+    /// When each replica first answered `not_ready` since it was last asked for that reason.
+    unready_since: BTreeMap<ReplicaId, Micros>,
     /// By creation time and nonce, the lowest height at which a request of this terminal executes.
     /// Other processes may have the same key and another clock, so a range of times would not do.
     min_heights: BTreeMap<(Micros, u64), Height>,
@@ -77,6 +79,16 @@ impl Terminal {
         };
         let message = ClientMessage::Query(query);
         self.router.outputs.push(Output::Send { replica, message, hedge_age: None });
+    }
+
+    /// A member that has left answers `not_ready` for ever, and sends no receipt that would reveal
+    /// the change. So a replica that keeps refusing is asked for the changes.
+    pub(super) fn record_unready_replica(&mut self, now: Micros, replica: ReplicaId) {
+        let since = *self.key_tracker.unready_since.entry(replica).or_insert(now);
+        if now >= since + QUERY_INTERVAL {
+            self.key_tracker.unready_since.remove(&replica);
+            self.request_changes(now, replica, self.change_count);
+        }
     }
 
     /// Adopts the valid ones of `changes`, and ends the avoidance of a replica that they justify.

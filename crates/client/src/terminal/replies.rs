@@ -138,6 +138,7 @@ impl Terminal {
         if reason == Refusal::NotReady {
             if !(self.is_home_observer && replica == self.router.get_home_replica()) {
                 self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now);
+                self.record_unready_replica(now, replica);
             }
             state = AttemptState::Failed;
         }

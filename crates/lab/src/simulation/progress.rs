@@ -34,6 +34,8 @@ pub(super) struct Progress {
     pub recovery_time: Option<Micros>,
     /// The longest time that a request took on the stable network.
     pub slowest_settlement: Micros,
+    /// How many changes of seats the chain has, and the recovery time at the latest.
+    seat_changes: (usize, Micros),
 }
 
 impl Progress {
@@ -67,7 +69,13 @@ impl Progress {
         let is_settled = open_count == 0
             && failing_machine.is_none()
             && statuses.iter().all(|status| status.is_ready);
-        let mut waiting_time = world.get_recovery_time();
+        // Each takes several requests in turn, so each has the timeout to itself.
+        let changes = world.invariants.key_changes.iter();
+        let change_count = changes.filter(|(_, change)| change.changes_seats()).count();
+        if change_count > self.seat_changes.0 {
+            self.seat_changes = (change_count, world.get_recovery_time());
+        }
+        let mut waiting_time = world.get_recovery_time() - self.seat_changes.1;
         match &world.stage {
             Stage::Startup if world.queue.now < world.plan.idle_start_us => {}
             Stage::Startup if is_settled || world.plan.skips_startup => {

@@ -49,6 +49,10 @@ impl Repair {
     /// An archive that is down or has not started lists no heights. It may have been on a lost
     /// disk, so it counts as empty.
     pub(super) fn update_archive_gaps(&mut self, context: &Context, state: &HistoryState) {
+        // During a handover, `state` has the indexes of another committee.
+        if context.phase != crate::context::CommitteePhase::Current {
+            return;
+        }
         self.archive_gaps = state.list_archive_only_heights(context.keyring.own_id);
         let pruned_heights = 0..=self.gaps.watermark.saturating_sub(1);
         self.archive_gaps.extend(state.list_unarchivable_heights().gaps(&pruned_heights));

@@ -291,7 +291,11 @@ impl Downloader {
         };
         wulan_types::mark_coverage("metadata_request_is_hedged", is_long_due && !long.is_empty());
         let asked_peers = pending.iter().chain(&long).map(|&(peer, _)| peer).collect();
-        Some((choose_peer(context, self.get_kind(), peers.subtract(asked_peers))?, count))
+        let peer = choose_peer(context, self.get_kind(), peers.subtract(asked_peers))?;
+        // Long requests that keep failing would use up the quota that a snapshot's chunks need.
+        let is_probe =
+            !self.needs_results() && context.fetches.keeps_failing(self.get_kind(), peer);
+        Some((peer, if is_probe { SHORT_METADATA_COUNT } else { count }))
     }
 
     fn request_batches(&mut self, context: &mut Context, first_height: Height) {

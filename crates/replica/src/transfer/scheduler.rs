@@ -232,6 +232,11 @@ impl FetchScheduler {
         self.backoffs.insert((kind, peer), Backoff { level: BUSY_BACKOFF_LEVEL, failed_at: now });
     }
 
+    /// Returns whether `peer` has the longest back-off for `kind`.
+    pub(super) fn keeps_failing(&self, kind: FetchKind, peer: ReplicaId) -> bool {
+        self.backoffs.get(&(kind, peer)).is_some_and(|own| own.level == MAX_BACKOFF_LEVEL)
+    }
+
     /// Ends the back-off of the peers that only refused, since they may have other data.
     pub(super) fn forget_refusals(&mut self, kind: FetchKind) {
         self.backoffs.retain(|&(other, peer), _| other != kind || self.peers[peer].reliability < 0);

@@ -53,7 +53,10 @@ impl Terminals {
             return;
         }
         self.next_at = context.now + self.interval;
-        let Some(&bank) = context.list_controlled_banks().choose(context.rng) else { return };
+        // Only the banks of the genesis have accounts.
+        let mut banks = context.list_controlled_banks();
+        banks.retain(|&bank| usize::from(bank) < context.keys.genesis.members.len());
+        let Some(&bank) = banks.choose(context.rng) else { return };
         let mut sampler = Sampler { context, bank };
         let (created_at, replica) = (sampler.sample_creation_time(), sampler.sample_bank());
         let submissions = match sampler.context.rng.random_range(0..8) {
@@ -98,7 +101,7 @@ impl Sampler<'_, '_> {
     }
 
     fn sample_bank(&mut self) -> ReplicaId {
-        self.context.rng.random_range(self.context.keys.committee.get_ids())
+        self.context.rng.random_range(0..self.context.keys.genesis.members.len() as ReplicaId)
     }
 
     /// Returns the own bank more often than any other.
