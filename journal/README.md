@@ -117,7 +117,6 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Key changes](key-changes.md)
 - [Catch-up and handover across a key change](retired-keys.md)
 - [Keys in a PKCS#11 token](token-keys.md)
-- [A handover that is not in the product](unfinished-handover.md)
 - [Upgrades](upgrades.md)
 - [The last block of an earlier release](upgrade-boundary.md)
 - [The upgrade to version 5](upgrade-from-votes.md)

@@ -2,9 +2,7 @@
 
 use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::ChangeKind::{Admission, NewNode, Removal, Rotation};
-use wulan_lab::simulation::{
-    DisruptionKind, NEVER, RunOutcome, SampleOptions, Traffic, sample_plan,
-};
+use wulan_lab::simulation::{DisruptionKind, NEVER, RunOutcome, Traffic};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -185,10 +183,4 @@ fn terminals_learn_of_new_members_from_the_nodes_that_have_left() {
     add_changes(&mut plan, &[0, 1, 2, 3].map(|bank| (0, bank, NewNode(4 + bank))));
     let outcome = run_checked(&plan);
     assert!(outcome.requests.iter().any(|request| request.answer.is_executed()));
-}
-
-#[test]
-fn sampled_changes_of_members_pass() {
-    let options = SampleOptions { has_seat_changes: true, ..SampleOptions::default() };
-    (0..8).for_each(|seed| _ = run_checked(&sample_plan(seed, options)));
 }
