@@ -203,7 +203,9 @@ class Client:
             operation,
             remittance,
             request_id.nonce,
-            encode_root(encoded_id, remittance, len(self.genesis.first_members)) if is_coded else b"",
+            encode_root(encoded_id, remittance, len(self.genesis.first_members))
+            if is_coded
+            else b"",
         )
         self.request_ids.add(request_id)
         self.requests[request.digest] = request

@@ -47,7 +47,7 @@ def read_key_change(reader: Reader) -> KeyChange:
 
 
 def apply_key_change(genesis: Genesis, change: KeyChange) -> str | None:
-    """Makes the members of `change` current if it is the next. Returns why it is invalid, or None."""
+    """Applies `change` to the members if it is the next. Returns why it is invalid, or None."""
     header, retired_keys = change.certificate.header, genesis.retired_keys
     if not 1 <= change.number <= len(retired_keys) + 1:
         return f"key change {change.number} does not follow change {len(retired_keys)}"
