@@ -253,3 +253,27 @@ fn quorums_intersect_in_a_correct_member_and_survive_the_faults() {
     }
     assert_eq!((get_quorum(31), get_quorum(5)), (21, 4));
 }
+
+/// A committee of seven tolerates two faults, and both may be members of the genesis.
+#[test]
+fn signers_of_a_smaller_committee_must_exceed_the_current_fault_bound() {
+    let cluster = TestCluster::new(4);
+    let identities = TestCluster::new(7).genesis.list_identities();
+    let admit_bank = |node: u16| MemberChange::Admit {
+        bank: BankId(node),
+        node,
+        identity: identities[usize::from(node)].clone(),
+        lane_position: 1,
+    };
+    let members = (4..7).map(admit_bank).collect();
+    let change = KeyChange { number: 1, closed_day_count: 0, members };
+    let successor = cluster.committee.create_successor(&testing::create_header(9, &[]), &change);
+    let header = testing::create_header(1, &[]);
+    let results = [2, 3].map(|signer_count| {
+        let sign_header =
+            |id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature);
+        let signatures = (0..signer_count).map(sign_header).collect();
+        BlockCertificate { header: header.clone(), signatures }.is_unforgeable(&successor)
+    });
+    assert_eq!(results, [false, true]);
+}

@@ -26,6 +26,16 @@ use crate::{ChangeOffer, ConnectionId, PeerMessage, Replica};
 const HOLD_TIMEOUT: Micros = 4 * SECOND;
 const MAX_HELD_BYTES: usize = 64 << 20;
 const READINESS_INTERVAL: Micros = SECOND / 2;
+/// A ready candidate has its shares of all blocks that are older than this, as a healthy member has.
+const MAX_SHARE_LAG: Micros = 15 * SECOND;
+
+/// How an observer paces its `Readiness` messages.
+#[derive(Default)]
+pub(super) struct Candidacy {
+    limit: IntervalLimit,
+    /// The height up to which it needs its shares next, and when that height was certified.
+    share_target: Option<(Height, Micros)>,
+}
 
 /// What one node may cause, whichever committee it is in.
 #[derive(Default)]
@@ -248,7 +258,7 @@ impl Replica {
     pub(super) fn send_readiness(&mut self) {
         let (node, participants) =
             (self.context.roster.own_node, self.executor.ledger.get_participants());
-        let (limit, previous_height): &mut (IntervalLimit, Option<Height>) = &mut self.readiness;
+        let Candidacy { limit, share_target } = &mut self.candidacy;
         if !limit.try_pass(self.context.now, READINESS_INTERVAL) {
             return;
         }
@@ -259,12 +269,15 @@ impl Replica {
             &mut self.context.is_candidate,
             is_admitted || state.is_candidate(participants, node),
         );
-        // The shares of the latest blocks are always still under way.
-        let height = previous_height.replace(self.certifier.certified_height).unwrap_or(0);
+        // The shares of the latest blocks are always still under way, and a faulty lane can delay
+        // them. So the target stays until it is reached.
+        let (now, repair) = (self.context.now, &self.history.repair);
+        let reached = share_target.take_if(|(height, _)| repair.has_history(*height));
+        share_target.get_or_insert((self.certifier.certified_height, now));
         let threshold = self.context.get_committee().get_threshold(Threshold::Handshake);
         if was_candidate
             && self.context.is_candidate
-            && self.history.repair.has_history(height)
+            && reached.is_some_and(|(_, set_at)| now <= set_at + MAX_SHARE_LAG)
             && self.count_live_members(|_| true) >= threshold
             && self.find_observer_problem().is_none()
         {
