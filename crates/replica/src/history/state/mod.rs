@@ -206,8 +206,11 @@ impl HistoryState {
 
     /// Gives each member the records of its previous index in `ids`.
     pub fn reorder_members(&mut self, ids: &[Option<ReplicaId>]) {
+        // A new member may replace an archive of the pruned blocks, so it owes them from the start.
+        let has_archive = !self.archived_ranges.is_empty();
+        let new_member = MemberHistory { has_archive, ..MemberHistory::default() };
         let get_member = |id: &Option<ReplicaId>| {
-            id.map(|id| self.members[usize::from(id)].clone()).unwrap_or_default()
+            id.map_or(&new_member, |id| &self.members[usize::from(id)]).clone()
         };
         self.members = ids.iter().map(get_member).collect();
         self.usage.reorder_lanes(ids);
