@@ -41,32 +41,41 @@ Replacing a running member's keys stays, because after a theft the old node must
 
 ## What the handover still needs
 
-It is not released. These passed on nearly this code: the model with its seven defects, the directed simulations, the process test, 500 seeds of five replicas,
-499 of 500 seeds of seven, and `scenarios/membership.toml` (every request saved, longest gap 0.6 s, debug build on four cores).
+It is not released. `lab simulate --member-changes` samples removals, readmissions, new nodes and new banks, with the adversary, twins and a thief of retired keys.
+About 1,600 such seeds ran on three successive states of the code, and none on the last. No sweep ran to its end, so that count is an estimate from the seed numbers.
+
+Open bugs:
+
+- **Loss of pruned history.** Seats move before the new nodes' archives have the pruned blocks, and former members' archives are no source. After all seats have moved, the manual's condition
+  for destroying the old nodes holds, and no current archive has those blocks. Only the fault margin shows it. A candidate must be able to restore its archive, and be ready only afterwards.
+- **A smaller committee's f outlasts it.** After a change from 4 members to 7, two current members of the genesis can sign a backdated receipt that `verify-receipt` accepts without a note.
+  That is within the new f, and contradicts `docs/guarantees.md`.
+- `summary.committees` has `since_s` in place of `start_s`, and no `member_count`. A scenario cannot have both changes and a back office.
+- For about a second after a handover, the fault margin is 0 or lower.
 
 Open failures:
 
-- `transfer::refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch` fails. The fetch never restarts, but reaches only 350 kB/s and misses the timeout. The run has no change of members. The cause is unknown.
-- `lab simulate --seeds 2255..2256 --replicas 7` reported lost shares on an intact disk, after restarts under open errors and without any change. The cause is unknown. Later commits have changed the timing.
-- Seven stored plans pass but miss their marks, and need `--refresh-plans`.
+- `lab simulate --member-changes --seeds 321..322` failed in one sweep. Alone it has never ended, even in 400 s. The cause is unknown.
+- `upgrade::repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one` fails in four runs of five, and has failed once without the handover. The block that it damages ended an epoch, so a snapshot may have copied it.
+- `test_keys.py` finds a stored change that equals none that the replicas serve. The cause is unknown.
+- `test_members.py` starts its new nodes on one operator port, so the second cannot run.
+- `lab simulate --seeds 2255..2256 --replicas 7` once reported lost shares on an intact disk. It passes now, and the cause is unknown.
+- `--refresh-plans` replaced six stored plans, and was still searching after 18 minutes.
 
-Not run:
+Not run: most of the Rust suite on the last code, clippy, `tests/history`, most of `tests/outside`, the fuzz targets, the model's larger bounds, and a change from 31 to 34 to 31 members.
+The model omits shards, and statements that cross committees. The ledger's property test does not generate `SetMember` or `RemoveMember`.
 
-- The Python suite, the fuzz targets, the model's larger bounds, `restarted_ackers`, and the integration tests of `ledger`, `storage`, `archive`, `gateway`, `consensus` and most of `mempool`.
-  The `upgrade` and `commands` suites last ran in full before the final fixes.
-- 20,000 seeds, a change from 31 to 34 to 31 members, 64 real replicas, and a review by someone else.
-
-Not covered:
-
-- Seeds change the seats only without the adversary and the thief, and a node's number there equals its bank's. Only the process test and the scenario add new nodes.
-- The model omits shards, and statements that cross committees. The ledger's property test does not generate `SetMember` or `RemoveMember`.
-- No Python test verifies a receipt across a change of seats, and the independent checker does not know `admit` or `remove`.
-
-The first 900 runs found four bugs, so expect more:
+These bugs have fixes. The tests of the fork, the prefetcher, the slow candidate, the terminal and the certificate have not been run without their fixes.
 
 | Bug | Regression test |
 |---|---|
-| A lagging member entered a committee with a speculated block, and committed that in place of the certified one: a fork. | None. Store a plan with the mark `downloaded_block_replaces_speculation`. |
+| A lagging member entered a committee with a speculated block, and committed that in place of the certified one: a fork. | The plan `speculation-before-a-handover` |
 | Recovery from a smaller committee's snapshot dropped the logged batches of a new lane. | `restart_from_a_snapshot_of_a_smaller_committee_replays_the_new_lane` |
-| The prefetcher indexed a lane that no longer existed. | None |
-| A candidate behind slow links always counted as lagging, and never became ready. | None |
+| The prefetcher indexed a lane that no longer existed. | `batches_of_a_removed_lane_are_not_prefetched` |
+| A candidate behind slow links always counted as lagging, and never became ready. | `candidate_behind_slow_links_becomes_ready_under_load` |
+| A terminal asked for changes only after an invalid receipt. If it knew only former members, it got `not_ready` for ever. | `terminals_learn_of_new_members_from_the_nodes_that_have_left` |
+| During a handover, a member looked up its archive's duties under another member's index, and reported itself healthy. | The plan `archive-gaps-during-a-handover` |
+| Long metadata requests to peers that kept failing used up the quota of a snapshot fetch. | `refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch` |
+| A certificate counted as unforgeable with the f of its own, smaller committee. | `signers_of_a_smaller_committee_must_exceed_the_current_fault_bound`, not run |
+| A faulty lane that delayed its shards kept every candidate from becoming ready. | The plan `faulty-lane-delays-a-candidate`, not run with the fix |
+| A new member owed no archive until it had attested, so the margin was too high. | The plan `new-member-owes-the-archive`, not run with the fix |
