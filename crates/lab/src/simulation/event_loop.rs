@@ -51,11 +51,17 @@ impl<'a> Simulation<'a> {
         (0..self.world.machines.len()).for_each(|machine| self.world.start_process(machine));
         self.world.queue.schedule_after(0, WorldEvent::CheckProgress);
         let mut events = Vec::new();
-        while !matches!(self.world.stage, Stage::Finished) {
+        loop {
             self.world.queue.advance_time(&mut events);
             self.world.counts.event_count += events.len() as u64;
             (self.world.queue.now, events.len()).hash(&mut self.schedule_hasher);
-            events.drain(..).try_for_each(|event| self.handle_event(event))?;
+            for event in events.drain(..) {
+                self.handle_event(event)?;
+                // The rest of this tick could yield a receipt whose block the others have yet to export.
+                if matches!(self.world.stage, Stage::Finished) {
+                    return self.world.start_violation.take().map_or(Ok(()), Err);
+                }
+            }
             self.world.start_violation.take().map_or(Ok(()), Err)?;
             for machine in 0..self.world.machines.len() {
                 let id = self.world.machines[machine].id;
@@ -65,7 +71,6 @@ impl<'a> Simulation<'a> {
             }
             self.router.poll_adversary(&mut self.world);
         }
-        Ok(())
     }
 
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
