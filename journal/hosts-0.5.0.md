@@ -49,3 +49,25 @@ One machine still cannot offer these rates to 31 replicas. The same 31 + 12 host
 2. Question 3 above, with `day-hosts.toml` under `learned` and three fixed protocols.
 3. What do all feeds cost the payers at n = 31, and does a power loss of all hosts at the peak lose anything?
 4. How does the capacity compare with Autobahn's, with equal banks and large packets? That needs a second cluster, since the packet size is fixed at its start.
+
+## Third comparison: 6a9eab24
+
+[Performance](../docs/performance.md#separate-machines) has the figures. These hosts had AVX-512. The two clusters cost 158 core-hours.
+
+1. Saturation rose by 8%, but the tail at 60,000/s is longer than that of 0.4.0 ([B602](bugs/b602-slower-tail-on-hosts.md)). The peak of `production-close.toml` holds for 90 s, and ten crashes caused no view change.
+   Slow members' logs grow meanwhile ([B600](bugs/b600-history-writer-falls-behind.md)). Shedding load in a bare quorum was not isolated.
+2. It does not. The table has the worst correct bank's p99 in ms, from one run each. `learned` mostly ran `zyzzyva` in five phases, so part of its loss is the hosts' noise.
+   At 200 ms it chose `leaderless`, which was the slowest there, probably since a round waits for the host that other tenants delay most.
+
+   | Phase | `learned` | `zyzzyva` | `pbft` | `leaderless` |
+   |---|---|---|---|---|
+   | `metropolitan` | 408 | 285 | 365 | 461 |
+   | `regions` | 541 | 367 | 326 | 520 |
+   | `lossy_detour` | 561 | 786 | 578 | 766 |
+   | `rtt_200` | 852 | 631 | 664 | 1,434 |
+   | `backbone` | 500 | 332 | 442 | 852 |
+   | `restored` | 250 | 223 | 289 | 410 |
+
+3. Feeds cost the payers nothing measurable, but lag ([B601](bugs/b601-feeds-fall-behind.md)). After the power loss, each log was replayed within 3.7 s, and all 6.6 million receipts passed the check.
+   Of the 6.6 million requests from the peak on, 8% were refused and 2% got no answer. Both runs were shorter than `production-close.toml`, with a peak of 120,000/s.
+4. 1.8 times, on noisier hosts. Autobahn ran at 90,000, 120,000 and 150,000/s, and had p99 under 1 s at none, so its best rate may be lower and faster.
