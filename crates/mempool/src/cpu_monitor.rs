@@ -33,7 +33,9 @@ impl CpuMonitor {
         self.has_idle_threads = (environment.thread_load)
             .is_some_and(|load| load.busiest_permille < SHARED_HOST_THREAD_PERMILLE);
         // The remedy ends the queue, so only the load shows whether it is still needed.
+        // A queue is only a pause of this host while the median member needs no tick.
         if !self.is_at_queueing_load
+            && timing.tick.min_block_interval > 0
             && timing.is_verifier_queueing()
             && self.get_load() > LinkLoad::Light
         {
@@ -71,15 +73,17 @@ mod tests {
     fn scarcity_outlasts_the_queue_of_verifications_until_the_load_falls() {
         let (mut monitor, mut timing) = (CpuMonitor::default(), Timing::default());
         let mut now = 0;
-        for (cpu_permille, verification_ms, total_load, expected) in [
-            (300, 40, 1_000, false),
-            (600, 2, 1_000, false),
-            (600, 40, 1_000, true),
-            (300, 2, 900, true),
-            (300, 2, 700, false),
-            (300, 2, 1_000, true),
-            (200, 2, 1_000, false),
+        for (cpu_permille, verification_ms, min_block_interval, total_load, expected) in [
+            (300, 40, 1_000, 1_000, false),
+            (600, 2, 1_000, 1_000, false),
+            (600, 40, 0, 1_000, false),
+            (600, 40, 1_000, 1_000, true),
+            (300, 2, 1_000, 900, true),
+            (300, 2, 1_000, 700, false),
+            (300, 2, 1_000, 1_000, true),
+            (200, 2, 1_000, 1_000, false),
         ] {
+            timing.tick.min_block_interval = min_block_interval;
             (0..40).for_each(|_| timing.record_verification(verification_ms * MILLISECOND));
             for _ in 0..40 {
                 now += 50 * MILLISECOND;
