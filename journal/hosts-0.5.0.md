@@ -71,3 +71,7 @@ One machine still cannot offer these rates to 31 replicas. The same 31 + 12 host
 3. Feeds cost the payers nothing measurable, but lag ([B601](bugs/b601-feeds-fall-behind.md)). After the power loss, each log was replayed within 3.7 s, and all 6.6 million receipts passed the check.
    Of the 6.6 million requests from the peak on, 8% were refused and 2% got no answer. Both runs were shorter than `production-close.toml`, with a peak of 120,000/s.
 4. 1.8 times, on noisier hosts. Autobahn ran at 90,000, 120,000 and 150,000/s, and had p99 under 1 s at none, so its best rate may be lower and faster.
+
+## The tail at 60,000/s
+
+One machine has no idle cores, so it cannot show this: does sharing the verification only while the median member ticks remove B602, and keep the capacity?
