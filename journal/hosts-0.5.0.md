@@ -75,3 +75,4 @@ One machine still cannot offer these rates to 31 replicas. The same 31 + 12 host
 ## The tail at 60,000/s
 
 One machine has no idle cores, so it cannot show this: does sharing the verification only while the median member ticks remove B602, and keep the capacity?
+It keeps the capacity, and [removes a part](bugs/b602-slower-tail-on-hosts.md).

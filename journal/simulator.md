@@ -199,3 +199,8 @@ a link accepts it, also across partitions, and signs with a retired key only for
 | Every 100 ms of a sampled run | A terminal asks a replica for a statement's summary, and sometimes the banks close a day. A signed one equals the summary that the chain yields from the genesis. |
 | Then, on a stable network | The [bounds](../docs/simulator.md#bounds-on-a-stable-network) hold, and no correct leader is barred for an alarm or a lost view |
 | At the end | The history passes the same checker as a real run |
+
+## Sweeps of release 0.5.0
+
+Of 15,500 seeds from 900,000 on at 6a9eab24, one failed. In seed 909263, the run ended in a tick whose remaining events delivered a receipt, two virtual milliseconds after one replica had certified its block.
+The checker took the others' lag for a loss. A run now ends at the event that finishes it, and `receipt-in-the-last-tick.json` keeps that plan.
