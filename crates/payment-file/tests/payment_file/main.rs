@@ -4,6 +4,7 @@
 mod account_map;
 mod currency;
 mod harness;
+mod list_vectors;
 mod messages;
 mod model_ledger;
 mod padded_quotes;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
-use wulan_client::ClientError;
+use wulan_client::{ClientError, Secret};
 use wulan_ledger::RecordStatus;
 use wulan_payment_file::{Answer, Ledger};
 use wulan_types::testing::TestCluster;
@@ -158,13 +158,15 @@ impl State {
     }
 }
 
+/// The cluster, and the generations of the terminal's tag keys, latest first. Without any, the cluster
+/// does not encrypt.
 #[derive(Clone)]
-pub struct ModelLedger(pub Arc<Mutex<State>>);
+pub struct ModelLedger(pub Arc<Mutex<State>>, pub Vec<u16>);
 
 impl ModelLedger {
     pub fn new() -> Self {
         let cluster = TestCluster::new(4);
-        Self(Arc::new(Mutex::new(State {
+        let state = State {
             currency: None,
             signing_delay: Duration::ZERO,
             admission_interval: Duration::ZERO,
@@ -179,7 +181,21 @@ impl ModelLedger {
             started_at: Instant::now(),
             admitted_at: Instant::now(),
             last_created_at: 0,
-        })))
+        };
+        Self(Arc::new(Mutex::new(state)), Vec::new())
+    }
+
+    /// Compares a declaration under another tag key, as the client does.
+    fn resolve_status(&self, subject: &StatusSubject, status: PaymentStatus) -> PaymentStatus {
+        let (StatusSubject::List(list), PaymentStatus::OtherRule(recorded)) = (subject, status)
+        else {
+            return status;
+        };
+        let is_recorded_rule = |&generation: &u16| {
+            ContentRule::LIST_ROWS.add_generation(generation) == Some(recorded.rule)
+        };
+        let has_key = !recorded.rule.is_keyed() || self.1.iter().any(is_recorded_rule);
+        recorded.resolve_status(has_key && recorded.content == list.rows.digest.into())
     }
 
     pub fn compute_paid_total(&self) -> u64 {
@@ -216,7 +232,28 @@ impl Ledger for ModelLedger {
             state.lagging_height += 1;
             execute_block(&mut state.lagging_ledger, state.lagging_height, *time, request);
         }
-        Ok(subjects.map(|subject| state.find_status(subject)).collect())
+        Ok(subjects.map(|own| self.resolve_status(&own, state.find_status(own.clone()))).collect())
+    }
+
+    async fn derive_list_secrets(
+        &self,
+        _: BankId,
+        list_id: Digest,
+    ) -> Result<Vec<Secret>, ClientError> {
+        let derive_secret =
+            |generation| Secret(hash_value("list-secret", &(generation, list_id)).0);
+        Ok(self.1.iter().map(derive_secret).collect())
+    }
+
+    async fn encrypt_declaration(
+        &self,
+        _: BankId,
+        mut list: ListDeclaration,
+    ) -> Result<ListDeclaration, ClientError> {
+        if let Some(&generation) = self.1.first() {
+            list.rows.rule = list.rows.rule.add_generation(generation).unwrap();
+        }
+        Ok(list)
     }
 
     async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
