@@ -1,5 +1,8 @@
 //! The ids of a transaction: its reference in the ledger, and those that a status repeats.
 
+#[cfg(test)]
+mod vectors;
+
 use anyhow::{Result, anyhow, ensure};
 use wulan_types::{BankId, Reference, hash_value};
 
