@@ -7,8 +7,8 @@ use tokio::task::{JoinError, spawn_blocking};
 use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
-    Operation, Outcome, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Refusal, Rejection,
-    Request, ReturnReason, StatusSubject,
+    Operation, Outcome, Parameters, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Refusal,
+    Rejection, Request, ReturnReason, StatusSubject,
 };
 
 use crate::list::Row;
@@ -45,6 +45,11 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     /// Returns how long after its creation a request may execute.
     fn get_request_validity(&self) -> Duration;
 
+    /// Returns how far a request's creation time may be ahead of ledger time.
+    fn get_request_lead(&self) -> Duration {
+        Duration::from_micros(Parameters::default().validity_before_us)
+    }
+
     fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
 
     /// Returns the statuses that f + 1 replicas state at `min_height` or later.
@@ -67,6 +72,15 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     ) -> impl Future<Output = Result<Request, ClientError>> + Send;
 
     fn submit_request(&self, request: Request) -> impl Future<Output = Answer> + Send;
+
+    /// Like [`Self::submit_request`]. See [`Client::track_outcome`].
+    fn track_request(
+        &self,
+        request: Request,
+        _on_reservation: impl FnOnce() + Send,
+    ) -> impl Future<Output = Answer> + Send {
+        self.submit_request(request)
+    }
 
     /// See [`Client::derive_list_secrets`].
     fn derive_list_secrets(
@@ -111,6 +125,10 @@ pub struct ClusterLedger {
 impl Ledger for ClusterLedger {
     fn get_request_validity(&self) -> Duration {
         Duration::from_micros(self.cluster.get_genesis().parameters.validity_after_us)
+    }
+
+    fn get_request_lead(&self) -> Duration {
+        Duration::from_micros(self.cluster.get_genesis().parameters.validity_before_us)
     }
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
@@ -171,6 +189,11 @@ impl Ledger for ClusterLedger {
         &self,
         rows: &[Row],
     ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let bank = rows[0].payment.from.bank;
+        // Such a bank has declared every list, and the declaration shows the form of the references.
+        if self.cluster.get_committee().find_replica(bank).is_none() {
+            return Ok(Vec::new());
+        }
         let required_since = self.client.read_key_directory().await?.required_since;
         let (Some(required_since @ 1..), Some(PaymentDate::Day(date))) =
             (required_since, rows[0].terms.date)
@@ -185,7 +208,7 @@ impl Ledger for ClusterLedger {
             return Ok(Vec::new());
         }
         let subjects = Vec::from_iter(rows.iter().map(Row::create_subject));
-        self.client.read_unencrypted_statuses(rows[0].payment.from.bank, &subjects).await
+        self.client.read_unencrypted_statuses(bank, &subjects).await
     }
 
     fn has_content_tag(&self, operation: &Operation, tag: ContentTag) -> bool {
@@ -193,7 +216,15 @@ impl Ledger for ClusterLedger {
     }
 
     async fn submit_request(&self, request: Request) -> Answer {
-        let receipt = match self.client.resolve_outcome(&request).await {
+        self.track_request(request, || {}).await
+    }
+
+    async fn track_request(
+        &self,
+        request: Request,
+        on_reservation: impl FnOnce() + Send,
+    ) -> Answer {
+        let receipt = match self.client.track_outcome(&request, on_reservation).await {
             Settlement::Saved(receipt) => receipt,
             Settlement::NeverExecuted => return Answer::Inconclusive(Rejection::Expired),
             Settlement::Inconclusive(reason) => return Answer::Inconclusive(reason),
