@@ -11,6 +11,8 @@ use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Thresh
 
 use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::client::SharedQuery;
+use crate::clock::ClockReading;
+use crate::pruning::get_first_height;
 use crate::{Client, ClientError};
 
 /// How long a poll waits for its first f + 1 replicas, and before it repeats an answered query.
@@ -29,6 +31,7 @@ pub(crate) struct ReplicaPoll<'a> {
     /// What each replica gets first.
     first_query: SharedQuery,
     started_at: Instant,
+    start_clock: ClockReading,
     replica_count: usize,
     asked_count: usize,
     /// They are asked, but the poll does not count on them.
@@ -47,6 +50,7 @@ impl<'a> ReplicaPoll<'a> {
         let late_replicas = client.0.state.lock().late_replicas;
         let mut poll = Self {
             client,
+            start_clock: ClockReading::read_clock(),
             first_query: client.sign_shared_query(kind.clone()),
             kind,
             home_replica,
@@ -116,7 +120,7 @@ impl<'a> ReplicaPoll<'a> {
     /// Waits for one more result. It fails at the timeout, or once a refusal is conclusive.
     pub(crate) async fn receive_result(&mut self) -> Result<(), ClientError> {
         if let Some(reason) = self.find_refusal().filter(|&reason| self.is_conclusive(reason)) {
-            return Err(ClientError::Refused(reason));
+            return Err(self.convert_refusal(reason).await);
         }
         self.ask_enough_replicas();
         if self.list_awaited().get_count() == 0 || self.list_refusals().next().is_some() {
@@ -133,9 +137,8 @@ impl<'a> ReplicaPoll<'a> {
                 _ if has_asked_all => {
                     let times = self.list_absent().map(|id| (id, Instant::now()));
                     self.client.0.state.lock().silent_replicas.extend(times);
-                    return Err(self
-                        .find_refusal()
-                        .map_or(ClientError::Timeout, ClientError::Refused));
+                    let reason = self.find_refusal().ok_or(ClientError::Timeout)?;
+                    return Err(self.convert_refusal(reason).await);
                 }
                 _ => {
                     self.record_late_replicas();
@@ -179,10 +182,6 @@ impl<'a> ReplicaPoll<'a> {
         self.results.get(&self.home_replica)
     }
 
-    fn has_final_home_reply(&self) -> bool {
-        self.has_final_reply(self.home_replica)
-    }
-
     /// Returns whether no further replica is expected to answer.
     pub(crate) fn has_all_final_results(&self) -> bool {
         // Any one replica can supply a page with a proof, so one that restarts is worth the wait.
@@ -197,15 +196,8 @@ impl<'a> ReplicaPoll<'a> {
     }
 
     /// Lists the replicas that have been asked, and have given no final reply.
-    pub(crate) fn list_absent(&self) -> impl Iterator<Item = ReplicaId> {
+    fn list_absent(&self) -> impl Iterator<Item = ReplicaId> {
         self.list_asked().filter(|&id| !self.has_final_reply(id))
-    }
-
-    /// Returns whether f + 1 replicas may answer once those without a final reply are back.
-    pub(crate) fn may_agree_later(&self) -> bool {
-        let absent_count = self.list_absent().count();
-        let threshold = self.get_threshold(Threshold::ExecutionResult);
-        absent_count > 0 && absent_count + self.list_answers().len() >= threshold
     }
 
     /// Returns whether every replica has a result, or has had ample time for one.
@@ -239,11 +231,20 @@ impl<'a> ReplicaPoll<'a> {
         self.list_refusals().filter(|&other| other == reason).count()
     }
 
-    /// Returns a reason that f + 1 replicas give. `TooOld` also needs a reply of the home replica,
-    /// whose archive may hold the only copy of its bank's history.
+    fn convert_refusal(&self, reason: Refusal) -> impl Future<Output = ClientError> + use<'a> {
+        let (client, height, clock) = (self.client, get_first_height(&self.kind), self.start_clock);
+        let absent_replicas = self.list_absent().collect();
+        async move {
+            match reason {
+                Refusal::TooOld => client.classify_too_old(height, absent_replicas, clock).await,
+                _ => ClientError::Refused(reason),
+            }
+        }
+    }
+
+    /// Returns a reason that f + 1 replicas give.
     fn find_refusal(&self) -> Option<Refusal> {
-        let has_home_reply = self.has_final_home_reply();
-        (self.list_refusals().filter(|&reason| reason != Refusal::TooOld || has_home_reply))
+        self.list_refusals()
             .filter(|&reason| self.count_refusals(reason) >= self.get_threshold(Threshold::Refusal))
             .min_by_key(|reason| reason.is_transient())
     }
@@ -264,8 +265,10 @@ impl<'a> ReplicaPoll<'a> {
     /// Returns whether no further result can outweigh `reason`.
     fn is_conclusive(&self, reason: Refusal) -> bool {
         match reason {
-            // Any one replica may still hold the history.
-            Refusal::TooOld => self.has_all_final_results(),
+            // Any one replica may still hold the history, most likely the home replica's archive.
+            Refusal::TooOld => {
+                self.has_all_final_results() && self.has_final_reply(self.home_replica)
+            }
             _ => !reason.is_transient(),
         }
     }

@@ -21,6 +21,7 @@ mod participants;
 mod payments;
 mod positions;
 mod proof_json;
+mod pruning;
 mod references;
 mod reservations;
 mod returns;
@@ -96,6 +97,7 @@ pub enum ClientError {
     UnknownReplica { replica: ReplicaId, replica_count: usize },
     #[error("cannot connect to replica {replica} at {address}: {reason}")]
     Connection { replica: ReplicaId, address: String, reason: String },
+    /// For a query, `TooOld` means that every member has replied, and too few have the data.
     #[error("the replicas refused the query: {0}")]
     Refused(Refusal),
     #[error("too few replicas answered before the timeout")]
@@ -106,10 +108,16 @@ pub enum ClientError {
         "the feed may be stale at {0}: no replica served later blocks, and too few confirmed that there are none"
     )]
     StaleFeed(EntryPosition),
+    /// `height` is 0 if the query names no block.
     #[error(
-        "block {height} is pruned and no replica that answered has it, but the archives of replicas {replicas:?} may"
+        "{} is pruned at the replicas that answered, but replicas {replicas:?} or their archives may have it",
+        if *height == 0 { "the history".into() } else { format!("the data of block {height}") }
     )]
     ArchivesUnavailable { height: Height, replicas: Vec<ReplicaId> },
+    #[error(
+        "the replicas refuse the query because this machine's clock is a minute or more behind"
+    )]
+    SlowClock,
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("cannot read the remittances of the statement: {0}")]
@@ -117,12 +125,18 @@ pub enum ClientError {
 }
 
 impl ClientError {
+    /// Returns whether the replicas that answered have pruned the data. An absent one may have it.
+    pub fn is_pruning(&self) -> bool {
+        matches!(self, Self::Refused(Refusal::TooOld) | Self::ArchivesUnavailable { .. })
+    }
+
     /// Returns whether the same call may succeed once an outage or an overload has ended.
     pub fn is_transient(&self) -> bool {
         match self {
             Self::Connection { .. }
             | Self::Timeout
             | Self::StaleFeed(_)
+            | Self::SlowClock
             | Self::ArchivesUnavailable { .. } => true,
             Self::Refused(reason) => reason.is_transient(),
             Self::Remittances(cause) => cause.is_transient(),

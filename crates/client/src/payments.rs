@@ -26,8 +26,21 @@ pub(crate) const RECEIPT_CONCURRENCY: usize = 4;
 pub struct FetchedReceipts {
     /// Verified, each with its remittance unless a verified proof shows that it is invalid.
     pub receipts: BTreeMap<EntryPosition, Receipt>,
-    /// Why some are missing.
+    /// Why some are missing. It is `TooOld` only if no query has failed for another cause.
     pub error: Option<ClientError>,
+}
+
+impl FetchedReceipts {
+    pub(crate) fn merge_results(&mut self, other: Self) {
+        self.receipts.extend(other.receipts);
+        if other.error.is_some() && self.error.as_ref().is_none_or(is_too_old) {
+            self.error = other.error;
+        }
+    }
+}
+
+pub(crate) fn is_too_old(error: &ClientError) -> bool {
+    matches!(error, ClientError::Refused(Refusal::TooOld))
 }
 
 /// The receipts that concurrent queries have obtained for `positions`.
@@ -117,8 +130,11 @@ impl Client {
         let (started_at, mut backoff) = (Instant::now(), FIRST_BACKOFF);
         loop {
             match self.send_query_to(kind.clone(), replica).await {
-                Err(error @ ClientError::Refused(_))
-                    if error.is_transient() && started_at.elapsed() < timeout => {}
+                result if started_at.elapsed() >= timeout => return result,
+                Err(ClientError::Refused(reason)) if reason.is_transient() => {}
+                // The home replica may have the only copy of its bank's payloads.
+                Err(ClientError::ArchivesUnavailable { replicas, .. })
+                    if replicas.contains(&self.0.home_replica) => {}
                 result => return result,
             }
             sleep(backoff).await;
@@ -163,9 +179,9 @@ impl Client {
             .buffer_unordered(RECEIPT_CONCURRENCY);
         let mut fetched = FetchedReceipts::default();
         while let Some(chunk) = chunks.next().await {
-            fetched.receipts.extend(chunk.receipts);
-            fetched.error = chunk.error.or(fetched.error);
-            if matches!(fetched.error, Some(ClientError::Timeout)) {
+            let has_timed_out = matches!(chunk.error, Some(ClientError::Timeout));
+            fetched.merge_results(chunk);
+            if has_timed_out {
                 break;
             }
         }

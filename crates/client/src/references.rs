@@ -4,8 +4,8 @@ use futures_util::future::try_join_all;
 use tokio::time::Instant;
 use wulan_types::{
     BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, Outcome, PaymentStatus,
-    QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request,
-    StatusSubject, Threshold,
+    QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Rejection, Request, StatusSubject,
+    Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -18,7 +18,8 @@ const MAX_POLL_COUNT: usize = 64;
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct ReferenceLookup {
     pub status: PaymentStatus,
-    /// The verified receipt of the settlement or the rejection, unless it is pruned or was imported.
+    /// The verified receipt of the settlement or the rejection, unless it was imported, or is pruned at
+    /// the replicas that answer.
     pub receipt: Option<Box<Receipt>>,
 }
 
@@ -146,7 +147,7 @@ impl Client {
         Ok(lookup)
     }
 
-    /// Returns `None` if the entry is pruned, or is an import.
+    /// Returns `None` if no replica that answers has the entry, or it is an import.
     async fn fetch_verdict(
         &self,
         position: EntryPosition,
@@ -155,7 +156,8 @@ impl Client {
             Ok(QueryAnswer::Receipt(receipt)) if receipt.proof.entry.is_verdict() => {
                 Ok(Some(receipt))
             }
-            Ok(_) | Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
+            Ok(_) => Ok(None),
+            Err(error) if error.is_pruning() => Ok(None),
             Err(error) => Err(error),
         }
     }

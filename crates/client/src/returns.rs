@@ -5,6 +5,7 @@ use wulan_types::{
     Reference, Refusal, Request, ReturnOrder,
 };
 
+use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError, Cluster};
 
 impl Cluster {
@@ -35,23 +36,60 @@ impl Client {
     }
 
     /// Finds the latest credit or reservation to this bank that `payer_bank` has paid under
-    /// `reference`. The receipt has no remittance. `None` means that f + 1 replicas retain none.
+    /// `reference`. The receipt has no remittance. `None` means that f + 1 replicas retain none. They
+    /// may lag by a few seconds, so neither result rules out a credit of that age.
     pub async fn find_credit(
         &self,
         payer_bank: BankId,
         reference: Reference,
     ) -> Result<Option<Box<Receipt>>, ClientError> {
-        match self.repeat_query(QueryKind::Credit { payer_bank, reference }).await {
-            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt)),
-            Ok(_) => Err(ClientError::Timeout),
-            Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
-            Err(error) => Err(error),
+        let mut poll = ReplicaPoll::new(self, QueryKind::Credit { payer_bank, reference });
+        loop {
+            match poll.receive_result().await {
+                Err(ClientError::Refused(Refusal::NotAuthorized)) => return Ok(None),
+                result => result?,
+            }
+            if let Some(receipt) = select_credit(&poll) {
+                return Ok(Some(receipt.clone().into()));
+            }
         }
     }
 
-    /// Fetches the receipt of this bank's debit or credit at `position`.
+    /// Fetches the receipt of this bank's debit or credit at `position`. It lacks the remittance if
+    /// only that is pruned, as happens with the reservation of a two-phase payment.
     pub async fn fetch_receipt(&self, position: EntryPosition) -> Result<Receipt, ClientError> {
         let mut fetched = self.fetch_receipts([position]).await;
-        fetched.receipts.remove(&position).ok_or(fetched.error.unwrap_or(ClientError::Timeout))
+        match (fetched.receipts.remove(&position), fetched.error) {
+            (Some(receipt), _) => Ok(receipt),
+            (None, Some(ClientError::Refused(Refusal::TooOld))) => {
+                self.fetch_row_receipt(position).await
+            }
+            (None, error) => Err(error.unwrap_or(ClientError::Timeout)),
+        }
     }
+
+    /// Like [`Self::fetch_receipt`], without the remittance, so it needs only the block. A faulty
+    /// replica can answer with another bank's entry at `position`: the caller checks the accounts.
+    pub async fn fetch_row_receipt(&self, position: EntryPosition) -> Result<Receipt, ClientError> {
+        match self.repeat_query(QueryKind::RowReceipt { position }).await? {
+            QueryAnswer::Receipt(receipt) => Ok(*receipt),
+            _ => Err(ClientError::Timeout),
+        }
+    }
+}
+
+/// A receipt proves neither that it is the latest nor that its payee is the asking bank. But one of
+/// f + 1 receipts with the same payee's bank is a correct replica's, and the latest is no older.
+fn select_credit<'a>(poll: &'a ReplicaPoll) -> Option<&'a Receipt> {
+    let get_receipt = |answer: &'a QueryAnswer| match answer {
+        QueryAnswer::Receipt(receipt) => Some(&**receipt),
+        _ => None,
+    };
+    let get_payee_bank = |answer: &QueryAnswer| match answer {
+        QueryAnswer::Receipt(own) => Some(own.proof.entry.operation.get_transfer()?.1.bank),
+        _ => None,
+    };
+    let bank = get_payee_bank(poll.find_agreed_answer(get_payee_bank)?);
+    let answers = poll.list_answers().into_iter().filter(|answer| get_payee_bank(answer) == bank);
+    answers.filter_map(get_receipt).max_by_key(|receipt| receipt.get_position())
 }

@@ -23,6 +23,8 @@ pub(crate) struct State {
     pub(crate) late_replicas: ReplicaSet,
     /// When each replica last timed out in a poll, if it has given no final reply since.
     pub(crate) silent_replicas: BTreeMap<ReplicaId, tokio::time::Instant>,
+    /// The latest reading for which the members have accepted a query.
+    pub(crate) accepted_clock: Option<crate::clock::ClockReading>,
     pub(crate) feed_source: crate::pages::FeedSource,
     pub(crate) watch_queue: crate::reservations::WatchQueue,
     pub(crate) waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,

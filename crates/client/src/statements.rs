@@ -3,16 +3,17 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 use wulan_types::{
     ClosedDay, Day, EntryPosition, LedgerTable, MAX_FEED_PAGE_ROWS, PageScope, Period, Posting,
-    PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, Signable, Signed, Statement,
-    StatementCertificate, StatementSummary, TableRow, Threshold,
+    PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Signable, Signed,
+    Statement, StatementCertificate, StatementSummary, TableRow, Threshold,
 };
 
 use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::clock::ClockReading;
 use crate::{Client, ClientError, FeedContents, FeedEnd, FeedOptions, VerifiedPage};
 
 /// How often an export tries one page, for a query timeout each time.
@@ -72,28 +73,33 @@ impl Client {
         scope: PageScope,
         period: Period,
     ) -> Result<StatementCertificate, ClientError> {
-        let (committee, started_at) = (self.0.cluster.get_committee(), Instant::now());
+        let (committee, started_at) = (self.0.cluster.get_committee(), ClockReading::read_clock());
         let (threshold, mut remaining_count) =
             (committee.get_threshold(Threshold::ExecutionResult), committee.get_size());
         let replicas = committee.get_ids().cycle().skip(self.0.home_replica.into());
         // f replicas that never finish leave one permit, which passes through all the others.
         let permits = Semaphore::new(threshold);
         let mut results: FuturesUnordered<_> = (replicas.take(remaining_count))
-            .map(|replica| self.fetch_summary(&permits, replica, scope, period))
+            .map(|id| self.fetch_summary(&permits, id, scope, period).map(move |own| (id, own)))
             .collect();
         let (mut signature_sets, mut refusals) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
-        let (mut signature_count, mut absent_count) = (0, 0);
-        while signature_count + remaining_count + absent_count >= threshold {
+        // Those that have not replied yet, or have failed for a cause that may end.
+        let mut absent_replicas: ReplicaSet = committee.get_ids().collect();
+        let mut signature_count = 0;
+        while signature_count + absent_replicas.get_count() >= threshold {
             let timeout = match remaining_count < threshold {
                 // All that remain may be faulty.
-                true => self.get_query_timeout().saturating_add(10 * started_at.elapsed()),
+                true => self.get_query_timeout().saturating_add(10 * started_at.get_age()),
                 false => Duration::MAX,
             };
-            let Ok(Some(result)) = tokio::time::timeout(timeout, results.next()).await else {
+            let Ok(Some((replica, result))) = tokio::time::timeout(timeout, results.next()).await
+            else {
                 break;
             };
             remaining_count -= 1;
-            absent_count += usize::from(result.as_ref().is_err_and(ClientError::is_transient));
+            if !result.as_ref().is_err_and(ClientError::is_transient) {
+                absent_replicas.remove(replica);
+            }
             match result {
                 Ok(Signed { value: summary, signer, signature }) => {
                     let digest = summary.compute_digest(&committee.cluster_id);
@@ -115,9 +121,12 @@ impl Client {
         let count_reason = |reason: &Refusal| refusals.iter().filter(|&own| own == reason).count();
         let reason = (refusals.iter().copied().max_by_key(count_reason))
             .filter(|reason| count_reason(reason) >= committee.get_threshold(Threshold::Refusal));
-        let may_agree_later = signature_count + remaining_count + absent_count >= threshold;
-        if reason == Some(Refusal::TooOld) && may_agree_later {
-            return Err(ClientError::Refused(Refusal::NotReady));
+        if reason == Some(Refusal::TooOld) {
+            // Too few signers remain, whatever the absent ones have.
+            if signature_count + absent_replicas.get_count() < threshold {
+                absent_replicas = ReplicaSet::default();
+            }
+            return Err(self.classify_too_old(0, absent_replicas, started_at).await);
         }
         Err(reason.map_or(ClientError::Timeout, ClientError::Refused))
     }

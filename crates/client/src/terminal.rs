@@ -201,7 +201,8 @@ impl Terminal {
     pub fn handle_timer(&mut self, now: Micros, ticket: Ticket) {
         let Some(submission) = self.submissions.get_mut(&ticket) else { return };
         if now >= submission.expires_at {
-            self.complete_submission(ticket, Completion::Timeout);
+            let denial = submission.find_partial_denial(&self.cluster.get_committee());
+            self.complete_submission(ticket, denial.unwrap_or(Completion::Timeout));
         } else if submission.attempts.is_empty() {
             submission.retry_at = self.window.get_poll_time(now);
         } else if now >= submission.retry_at && !submission.is_pinned() {

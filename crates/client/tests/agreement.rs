@@ -203,7 +203,8 @@ async fn a_page_is_too_old_only_if_the_home_replica_lacks_it_too() {
         };
         match result {
             Ok(page) if holder.is_some() => assert_eq!(page.next, create_position(3)),
-            Err(ClientError::Timeout) if home_refusal.is_some() => {}
+            Err(ClientError::ArchivesUnavailable { .. } | ClientError::Timeout)
+                if home_refusal.is_some() => {}
             Err(ClientError::Refused(Refusal::TooOld))
                 if (holder, home_refusal) == (None, None) => {}
             result => panic!("{holder:?}, {home_refusal:?}: {result:?}"),
@@ -478,6 +479,7 @@ async fn check_search_with_silent_replica(query_timeout: Duration) {
     for height in [1, 2] {
         let result =
             client.search_page(PageScope::Bank(BankId(0)), create_position(height), 2).await;
-        assert!(matches!(result, Err(ClientError::Refused(Refusal::TooOld))), "{query_timeout:?}");
+        let is_unavailable = matches!(result, Err(ClientError::ArchivesUnavailable { .. }));
+        assert!(is_unavailable, "{query_timeout:?}: {result:?}");
     }
 }

@@ -38,16 +38,25 @@ fn create_page(start: EntryPosition) -> QueryAnswer {
     QueryAnswer::Page(Page { rows, next: create_position(start.height + 1), is_complete: false })
 }
 
+/// Returns the replicas that `result` names as unavailable, or none if it is `TooOld`.
+fn list_absent_replicas<T: std::fmt::Debug>(result: Result<T, ClientError>) -> Vec<ReplicaId> {
+    match result {
+        Err(ClientError::Refused(Refusal::TooOld)) => Vec::new(),
+        Err(ClientError::ArchivesUnavailable { replicas, .. }) if !replicas.is_empty() => replicas,
+        result => panic!("{result:?}"),
+    }
+}
+
 #[tokio::test]
-async fn a_block_is_not_too_old_while_enough_holders_may_return() {
+async fn a_block_is_not_too_old_while_a_holder_may_return() {
     let [pruned, held, restarting] = [Err(Refusal::TooOld), Ok(()), Err(Refusal::NotReady)];
     for (results, expected) in [
-        ([pruned, pruned, held, restarting], Refusal::NotReady),
-        ([pruned, pruned, restarting, restarting], Refusal::NotReady),
-        ([pruned, pruned, pruned, restarting], Refusal::TooOld),
-        ([pruned, pruned, pruned, held], Refusal::TooOld),
-        ([held, pruned, pruned, pruned], Refusal::TooOld),
-        ([held, pruned, pruned, restarting], Refusal::NotReady),
+        ([pruned, pruned, held, restarting], vec![3]),
+        ([pruned, pruned, restarting, restarting], vec![2, 3]),
+        ([pruned, pruned, pruned, restarting], vec![3]),
+        ([pruned, pruned, pruned, held], vec![]),
+        ([held, pruned, pruned, pruned], vec![]),
+        ([held, pruned, pruned, restarting], vec![3]),
     ] {
         let keys = servers::start_old_feed_servers(move |keyring, kind| {
             results[usize::from(keyring.own_id)]?;
@@ -56,26 +65,20 @@ async fn a_block_is_not_too_old_while_enough_holders_may_return() {
         .await;
         let client = create_client(&keys, TIMEOUT);
         let result = client.read_page(PageScope::Bank(BankId(0)), create_position(1), 1).await;
-        assert!(
-            matches!(result, Err(ClientError::Refused(reason)) if reason == expected),
-            "{results:?}: {result:?}"
-        );
+        assert_eq!(list_absent_replicas(result), expected, "{results:?}");
     }
 }
 
 #[tokio::test]
 async fn a_statement_is_not_too_old_while_enough_signers_may_return() {
-    for (absent_count, expected) in [(2, Refusal::NotReady), (1, Refusal::TooOld)] {
+    for (absent_count, expected) in [(2, vec![0, 1]), (1, vec![])] {
         let keys = start_refusing_servers(move |keyring, _| {
             Err(if keyring.own_id < absent_count { Refusal::NotReady } else { Refusal::TooOld })
         })
         .await;
         let client = create_client(&keys, Duration::from_secs(3));
         let result = client.certify_statement(PageScope::Bank(BankId(0)), Period::Day(1)).await;
-        assert!(
-            matches!(result, Err(ClientError::Refused(reason)) if reason == expected),
-            "{result:?}"
-        );
+        assert_eq!(list_absent_replicas(result), expected);
     }
 }
 

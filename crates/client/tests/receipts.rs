@@ -139,13 +139,14 @@ fn lookup_finds_the_only_replica_that_has_not_pruned() {
 }
 
 #[test]
-fn a_lasting_refusal_needs_a_weak_quorum_and_too_old_needs_the_home_replica() {
+fn a_lasting_refusal_needs_a_weak_quorum_and_too_old_needs_every_member() {
     use Refusal::{Busy, NotAuthorized, NotReady, TooOld};
-    for refusals in [
-        [NotReady, TooOld, TooOld, TooOld],
-        [TooOld, TooOld, TooOld, Busy],
-        [Busy, NotReady, NotReady, NotAuthorized],
-    ] {
+    for absent_id in 0..4 {
+        let completion = run_lookup(|id| Some(if id == absent_id { NotReady } else { TooOld }));
+        let absent_replicas = ReplicaSet::from_iter([absent_id]);
+        assert_eq!(completion, Completion::PartlyDenied { absent_replicas });
+    }
+    for refusals in [[TooOld, TooOld, TooOld, Busy], [Busy, NotReady, NotReady, NotAuthorized]] {
         let completion = run_lookup(|replica| Some(refusals[usize::from(replica)]));
         let is_transient =
             matches!(completion, Completion::Refused(reason) if reason.is_transient());

@@ -1,7 +1,7 @@
 //! Pages without a proof, on which f + 1 replicas agree.
 
 use tokio::time::Instant;
-use wulan_types::{EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Refusal, Threshold};
+use wulan_types::{EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Threshold};
 
 use super::{get_rows_before, truncate_page};
 use crate::agreement::ReplicaPoll;
@@ -119,12 +119,7 @@ impl Client {
     ) -> Result<Page, ClientError> {
         let mut poll = self.start_page_poll(scope, start, row_limit);
         loop {
-            match poll.receive_result().await {
-                Err(ClientError::Refused(Refusal::TooOld)) if poll.may_agree_later() => {
-                    return Err(ClientError::Refused(Refusal::NotReady));
-                }
-                result => result?,
-            }
+            poll.receive_result().await?;
             if let Some(page) = select_page(&poll, start, *latest_position) {
                 let threshold = poll.get_threshold(Threshold::ExecutionResult);
                 let position = find_latest_position(&list_pages(&poll), threshold);

@@ -10,13 +10,14 @@ mod source;
 mod stream;
 mod validity;
 
+use futures_util::StreamExt;
 use wulan_types::{
     EntryPosition, FeedQuery, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal, Remittance,
     ReplicaId, StatementRow,
 };
 
-use crate::payments::is_receipt_of_row;
-use crate::{Client, ClientError};
+use crate::payments::{RECEIPT_CONCURRENCY, is_receipt_of_row, is_too_old};
+use crate::{Client, ClientError, FetchedReceipts};
 
 pub(crate) use self::source::FeedSource;
 pub use self::stream::{FeedEnd, FeedOptions, FeedStream};
@@ -179,9 +180,9 @@ impl Client {
         row_limit: u32,
     ) -> Result<Page, ClientError> {
         match self.read_page(scope, start, row_limit).await {
-            Err(
-                ClientError::Refused(Refusal::TooOld) | ClientError::ArchivesUnavailable { .. },
-            ) => self.read_unconfirmed_page(scope, start, row_limit).await,
+            Err(error) if error.is_pruning() => {
+                self.read_unconfirmed_page(scope, start, row_limit).await
+            }
             result => result,
         }
     }
@@ -205,26 +206,30 @@ impl Client {
         indexes: &[usize],
         needs_receipts: bool,
     ) -> Result<(Vec<Option<Receipt>>, Vec<EntryPosition>), ClientError> {
-        let positions = Vec::from_iter(indexes.iter().map(|&index| page.rows[index].position));
-        let (mut fetched, mut receipts) =
-            (self.fetch_encrypted_receipts(positions).await, Vec::new());
-        let mut pruned_positions = Vec::new();
+        let rows = Vec::from_iter(indexes.iter().map(|&index| &page.rows[index]));
+        let mut fetched = self.fetch_encrypted_receipts(rows.iter().map(|row| row.position)).await;
+        let is_resolution = |row: &StatementRow| row.entry.operation.get_resolution().is_some();
+        if fetched.error.as_ref().is_some_and(is_too_old) {
+            let missing = rows.iter().filter(|row| !fetched.receipts.contains_key(&row.position));
+            let resolutions = missing.take_while(|row| is_resolution(row)).map(|row| row.position);
+            let results = self.fetch_by_block(&Vec::from_iter(resolutions)).await;
+            fetched.merge_results(results);
+        }
+        let (mut receipts, mut pruned_positions) = (Vec::new(), Vec::new());
         for &index in indexes {
             let (row, position) = (&page.rows[index], page.rows[index].position);
             match (fetched.receipts.remove(&position), &fetched.error) {
                 (Some(receipt), _) if is_receipt_of_row(&receipt, row) => {
                     receipts.push(Some(receipt))
                 }
-                (None, Some(ClientError::Refused(Refusal::TooOld)))
-                    if row.entry.operation.get_resolution().is_some() =>
-                {
+                (None, Some(error)) if is_too_old(error) && is_resolution(row) => {
                     pruned_positions.push(position);
                     receipts.push(match needs_receipts {
-                        true => Some(self.fetch_receipt(position).await?),
+                        true => Some(self.fetch_row_receipt(position).await?),
                         false => None,
                     });
                 }
-                (None, Some(ClientError::Refused(Refusal::TooOld))) if index > 0 => {
+                (None, Some(error)) if error.is_pruning() && index > 0 => {
                     truncate_page(page, position);
                     break;
                 }
@@ -232,6 +237,22 @@ impl Client {
             }
         }
         Ok((receipts, pruned_positions))
+    }
+
+    /// A replica reads a limited number of entries for one query, so its `TooOld` is certain only
+    /// for the first block.
+    async fn fetch_by_block(&self, positions: &[EntryPosition]) -> FetchedReceipts {
+        let blocks = positions.chunk_by(|left, right| left.height == right.height);
+        let mut results = futures_util::stream::iter(Vec::from_iter(blocks.map(<[_]>::to_vec)))
+            .map(|block| self.fetch_encrypted_receipts(block))
+            .buffered(RECEIPT_CONCURRENCY);
+        let mut fetched = FetchedReceipts::default();
+        while fetched.error.as_ref().is_none_or(is_too_old)
+            && let Some(result) = results.next().await
+        {
+            fetched.merge_results(result);
+        }
+        fetched
     }
 
     /// Any of the result's remittances may be absent.
@@ -259,14 +280,11 @@ impl Client {
         }
         match (self.read_agreed_page(scope, start, row_limit).await, scope) {
             // Too few archives have the blocks, but a key for the whole bank needs only one.
-            (
-                Err(error @ ClientError::Refused(Refusal::TooOld | Refusal::NotReady)),
-                PageScope::Account(_),
-            ) => {
+            (Err(error), PageScope::Account(_)) if error.is_pruning() => {
                 let bank_query = FeedQuery { row_limit: MAX_FEED_PAGE_ROWS, ..query };
                 match self.read_proven_page(PageRequest { query: bank_query, ..request }).await {
                     Ok(Some(page)) => Ok(page.select_rows(scope, query.get_row_limit())),
-                    Err(error @ ClientError::ArchivesUnavailable { .. }) => Err(error),
+                    Err(error) if error.is_transient() => Err(error),
                     _ => Err(error),
                 }
             }

@@ -244,13 +244,7 @@ impl<'a> PageRead<'a> {
         let wait_for_page = async move {
             loop {
                 if let Err(error) = poll.receive_result().await {
-                    let replicas = Vec::from_iter(poll.list_absent());
-                    return Event::NoArchive(match error {
-                        ClientError::Refused(Refusal::TooOld) if !replicas.is_empty() => {
-                            ClientError::ArchivesUnavailable { height: start.height, replicas }
-                        }
-                        error => error,
-                    });
+                    return Event::NoArchive(error);
                 }
                 for (replica, result) in poll.list_results() {
                     if let Ok(answer @ QueryAnswer::FeedPage(page)) = result

@@ -9,10 +9,11 @@ use futures_util::future::try_join_all;
 use tokio::time::{Instant, timeout};
 use wulan_types::{
     BlockResolutions, EntryPosition, MAX_ACCEPTANCE_TIMEOUT, MAX_ANSWERS, Operation, Outcome,
-    QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer,
+    QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer, Threshold,
 };
 
 pub(crate) use self::watch_queue::WatchQueue;
+use crate::agreement::ReplicaPoll;
 use crate::clock::get_unix_time;
 use crate::{Client, ClientError, Settlement};
 
@@ -66,13 +67,22 @@ impl Client {
         }
     }
 
-    /// Like [`Self::wait_for_resolution`], but returns `None` if a replica states that it is open.
+    /// Like [`Self::wait_for_resolution`], but returns `None` if f + 1 replicas state that it is open.
     pub async fn find_resolution(
         &self,
         reservation: EntryPosition,
     ) -> Result<Option<Receipt>, ClientError> {
         let query = QueryKind::Resolutions { reservations: vec![reservation], max_wait_ms: 0 };
-        Ok(list_resolutions(self.repeat_query(query).await?).next())
+        let mut poll = ReplicaPoll::new(self, query);
+        loop {
+            poll.receive_result().await?;
+            let answers = poll.list_answers();
+            let is_open = answers.len() >= poll.get_threshold(Threshold::ExecutionResult);
+            let receipt = answers.into_iter().cloned().flat_map(list_resolutions).next();
+            if receipt.is_some() || is_open {
+                return Ok(receipt);
+            }
+        }
     }
 
     /// Replaces the receipt of a reservation with that of its resolution, and leaves any other as

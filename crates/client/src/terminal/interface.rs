@@ -1,7 +1,8 @@
 //! What a terminal and its driver exchange.
 
 use wulan_types::{
-    Absence, ClientMessage, Digest, Micros, QueryAnswer, Receipt, Refusal, ReplicaId, Signed,
+    Absence, ClientMessage, Digest, Micros, QueryAnswer, Receipt, Refusal, ReplicaId, ReplicaSet,
+    Signed,
 };
 
 use crate::Resolution;
@@ -23,6 +24,10 @@ pub enum Completion {
     /// One replica's answer to a query other than a lookup.
     Answer(Box<QueryAnswer>),
     Refused(Refusal),
+    /// f + 1 replicas have refused the query as `TooOld`, but `absent_replicas` may have its data.
+    PartlyDenied {
+        absent_replicas: ReplicaSet,
+    },
     Timeout,
     /// The query was not sent.
     SignerFailure(wulan_types::SignerError),
@@ -35,6 +40,7 @@ impl From<Completion> for Resolution {
             Completion::Refused(reason) => Self::Refused(reason),
             Completion::Absent(_)
             | Completion::Answer(_)
+            | Completion::PartlyDenied { .. }
             | Completion::Timeout
             | Completion::SignerFailure(_) => Self::Unknown,
         }

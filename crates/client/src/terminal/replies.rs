@@ -224,11 +224,7 @@ impl Terminal {
         }
         let selector = self.cluster.lock_selector();
         let accepts_busy = is_busy && self.router.accept_busy(now, &selector, submission);
-        let completion = submission.find_completion(
-            &self.cluster.get_committee(),
-            self.router.get_home_replica(),
-            accepts_busy,
-        );
+        let completion = submission.find_completion(&self.cluster.get_committee(), accepts_busy);
         // The request may still wait at a replica whose port is too congested to refuse it.
         if accepts_busy || (is_busy && completion.is_some()) {
             self.window.record_overload(now, selector.has_recent_service(now));

@@ -1,8 +1,8 @@
 //! One request or query in flight, and the rule that ends it without a receipt.
 
 use wulan_types::{
-    Absence, ClientMessage, Committee, Micros, QueryKind, Refusal, ReplicaId, RequestId, Signed,
-    Threshold,
+    Absence, ClientMessage, Committee, Micros, QueryKind, Refusal, ReplicaId, ReplicaSet,
+    RequestId, Signed, Threshold,
 };
 
 use super::Completion;
@@ -96,7 +96,6 @@ impl Submission {
     pub(super) fn find_completion(
         &self,
         committee: &Committee,
-        home_replica: ReplicaId,
         accepts_busy: bool,
     ) -> Option<Completion> {
         let mut absences = Vec::new();
@@ -136,15 +135,31 @@ impl Submission {
             return is_refused.then_some(Completion::Refused(reason));
         }
         let transient_reason = refusals.iter().copied().find(|reason| reason.is_transient());
-        let has_home_failed = (self.find_attempt(home_replica))
-            .is_some_and(|attempt| attempt.state == AttemptState::Failed);
-        // A replica that is busy or undecided may yet answer, and the home replica may have the
-        // only copy of its bank's payloads.
+        // A replica that is busy or undecided may yet answer.
         let is_premature = count_reason(&reason) < committee.get_threshold(Threshold::Refusal)
-            || (reason == Refusal::TooOld && (transient_reason.is_some() || has_home_failed));
-        is_refused.then_some(Completion::Refused(match is_premature {
-            true => transient_reason.unwrap_or(Refusal::NotReady),
-            false => reason,
-        }))
+            || (reason == Refusal::TooOld && transient_reason.is_some());
+        is_refused.then(|| match reason {
+            _ if is_premature => Completion::Refused(transient_reason.unwrap_or(Refusal::NotReady)),
+            Refusal::TooOld => {
+                self.find_partial_denial(committee).unwrap_or(Completion::Refused(reason))
+            }
+            _ => Completion::Refused(reason),
+        })
+    }
+
+    /// Returns [`Completion::PartlyDenied`], if it applies.
+    pub(super) fn find_partial_denial(&self, committee: &Committee) -> Option<Completion> {
+        let is_denial = |own: &&Attempt| own.state == AttemptState::Refused(Refusal::TooOld);
+        let denial_count = self.attempts.iter().filter(is_denial).count();
+        let is_absent = |&id: &ReplicaId| match self.find_attempt(id).map(|own| &own.state) {
+            Some(AttemptState::Refused(reason)) => reason.is_transient(),
+            Some(AttemptState::Absent(_)) => false,
+            Some(AttemptState::Waiting | AttemptState::Failed) | None => true,
+        };
+        let absent_replicas: ReplicaSet = committee.get_ids().filter(is_absent).collect();
+        (!self.is_request()
+            && denial_count >= committee.get_threshold(Threshold::Refusal)
+            && absent_replicas.get_count() > 0)
+            .then_some(Completion::PartlyDenied { absent_replicas })
     }
 }

@@ -77,8 +77,13 @@ pub async fn start_partly_silent_servers(
     start_message_servers(move |keyring, message| {
         let digest = message.compute_digest(&keyring.committee.cluster_id);
         let ClientMessage::Query(signed) = message else { panic!("no query") };
+        let is_summary = signed.query.kind == QueryKind::LatestSummary;
         Some(encode(&match create_result(keyring, signed.query.kind)? {
             Ok(answer) => ServerMessage::Answer { digest, answer },
+            // From a replica, that refusal would mean that the client's clock is slow.
+            Err(Refusal::TooOld) if is_summary => {
+                ServerMessage::Refusal { digest, reason: Refusal::Malformed }
+            }
             Err(reason) => ServerMessage::Refusal { digest, reason },
         }))
     })

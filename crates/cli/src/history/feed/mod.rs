@@ -76,7 +76,7 @@ impl PageArguments {
 fn print_failure(error: ClientError, cursor: EntryPosition, printer: Printer) -> Exit {
     let advice = match error {
         ClientError::Refused(Refusal::TooOld) => format!(
-            "Block {} or one of its remittances is pruned, and too few archives have it. --start oldest skips pruned blocks, and --without-receipts needs no remittances. rebuild-statement reads a single archive. A clock that is over 60 s slow has the same effect.",
+            "Block {} or one of its remittances is pruned, and too few archives have it. --start oldest skips pruned blocks, and --without-receipts needs no remittances. rebuild-statement reads a single archive.",
             cursor.height.max(1)
         ),
         ClientError::ArchivesUnavailable { .. } => {

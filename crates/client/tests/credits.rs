@@ -1,0 +1,84 @@
+//! True receipts of other credits, and false denials, from scripted servers.
+#![allow(clippy::unwrap_used)]
+
+#[path = "support/servers.rs"]
+mod servers;
+
+use std::time::Duration;
+
+use servers::{certify_row, create_client, start_refusing_servers};
+use wulan_types::*;
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const PAYER: AccountId = AccountId { bank: BankId(1), number: 0 };
+
+fn create_position(height: Height) -> EntryPosition {
+    EntryPosition { height, index: 0 }
+}
+
+fn certify_operation(keyring: &Keyring, height: Height, operation: Operation) -> Receipt {
+    let id = RequestId::new(PublicKey::default(), height);
+    let entry =
+        Entry { id, request_digest: Digest::default(), operation, outcome: Outcome::Settled };
+    certify_row(keyring, StatementRow { position: create_position(height), ledger_time: 9, entry })
+}
+
+/// Each replica answers with the credit at a height to a bank, or with none. The client's bank is 0.
+async fn find_credit_height(credits: [Option<(Height, u16)>; 4]) -> Option<Height> {
+    let keys = start_refusing_servers(move |keyring, _| {
+        let (height, bank) = credits[usize::from(keyring.own_id)].ok_or(Refusal::NotAuthorized)?;
+        let to = AccountId { bank: BankId(bank), number: 0 };
+        let operation = Operation::create_transfer(PAYER, to, 9, "RENT".parse().ok(), b"");
+        Ok(QueryAnswer::Receipt(certify_operation(keyring, height, operation).into()))
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT);
+    let credit = client.find_credit(PAYER.bank, "RENT".parse().unwrap()).await.unwrap();
+    credit.map(|receipt| receipt.get_position().height)
+}
+
+#[tokio::test]
+async fn one_replica_cannot_confirm_a_credit_to_another_bank() {
+    let (own, foreign) = (Some((5, 0)), Some((7, 2)));
+    for liar in 0..4 {
+        for (true_credit, expected) in [(None, None), (own, Some(5))] {
+            let mut credits = [true_credit; 4];
+            credits[liar] = foreign;
+            assert_eq!(find_credit_height(credits).await, expected, "{credits:?}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn one_replica_can_neither_deny_a_credit_nor_select_an_older_one() {
+    for liar in 0..4 {
+        for false_credit in [None, Some((3, 0))] {
+            let mut credits = [Some((5, 0)); 4];
+            credits[liar] = false_credit;
+            assert_eq!(find_credit_height(credits).await, Some(5), "{credits:?}");
+        }
+    }
+}
+
+/// Returns whether the client finds a resolution that only the replicas in `holders` send.
+async fn has_resolution(holders: &'static [ReplicaId]) -> bool {
+    let reservation = create_position(3);
+    let keys = servers::start_servers(move |keyring, _| {
+        let to = AccountId { bank: BankId(0), number: 0 };
+        let transfer = ReferencedTransfer::new(PAYER, to, 9, "RENT".parse().unwrap(), b"").into();
+        let resolution = ResolvedReservation { reservation, reason: None, transfer };
+        let Receipt { certificate, proof, .. } =
+            certify_operation(keyring, 4, Operation::Resolution(resolution.into()));
+        let block = BlockResolutions { certificate, proofs: vec![proof] };
+        QueryAnswer::Resolutions(Vec::from_iter(holders.contains(&keyring.own_id).then_some(block)))
+    })
+    .await;
+    create_client(&keys, TIMEOUT).find_resolution(reservation).await.unwrap().is_some()
+}
+
+#[tokio::test]
+async fn one_replica_cannot_keep_a_reservation_open() {
+    assert!(has_resolution(&[1, 2, 3]).await);
+    assert!(has_resolution(&[0, 2, 3]).await);
+    assert!(!has_resolution(&[]).await);
+}
