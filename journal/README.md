@@ -18,6 +18,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
 - [One monitor for leaders](leader-monitor.md)
 - [Correct leaders that were barred](false-accusations.md)
+- [Rules version 6](rules-version-6.md)
 - [Ledger time under wrong clocks](ledger-time.md)
 - [Why a receipt's time has no bound (K11, B115)](receipt-time-bound.md)
 - [An idle cluster](idle.md)

@@ -106,25 +106,25 @@ def test_members_upgrade_in_turn_and_can_go_back_until_the_activation(tmp_path, 
         cluster.start_archives([0])
         with apply_load(cluster):
             for member in cluster.members:
-                install_release(member, next_binary, 6)
+                install_release(member, next_binary, 7)
                 assert ("the peer's release" in read_log(member)) == (member > 0)
             cluster.wait_for_snapshot(3)
-            install_release(3, current_binary, 5)
+            install_release(3, current_binary, 6)
             wait_for_two_epochs()
-            result = cluster.submit_proposal("rules", "--version", 6, expected_code=3)
+            result = cluster.submit_proposal("rules", "--version", 7, expected_code=3)
             assert result["code"] == "rules_unsupported"
-            install_release(3, next_binary, 6)
+            install_release(3, next_binary, 7)
             wait_for_two_epochs()
             assert pay_large_amount() == "insufficient_funds"
 
-            cluster.submit_proposal("rules", "--version", 6)
+            cluster.submit_proposal("rules", "--version", 7)
             # It still runs the previous release, and must not stay up without archiving.
             assert cluster.archives[0].wait(TIMEOUT_S) == 1
             cluster.start_archives([0])
             cluster.wait_until(
-                "version 6 is active",
+                "version 7 is active",
                 lambda: all(
-                    cluster.get_status(own)["rules_version"] == 6 for own in cluster.members
+                    cluster.get_status(own)["rules_version"] == 7 for own in cluster.members
                 ),
             )
             assert pay_large_amount() == "amount_limit_exceeded"

@@ -1,6 +1,8 @@
 //! The enrolment of terminals, and the approver that a barred admin key needs for it.
 
-use wulan_types::{ApprovedEnrolment, BankId, Enrolment, Permissions, PublicKey, Rejection};
+use wulan_types::{
+    ApprovedEnrolment, BankId, Digest, Enrolment, Permissions, PublicKey, Rejection,
+};
 
 use crate::limits::{increment_count, require_condition};
 use crate::operations::MAX_ENROLLED_KEYS;
@@ -51,19 +53,31 @@ impl State {
         bank: BankId,
         approved: &ApprovedEnrolment,
     ) -> Result<Undo, Rejection> {
-        let check = approved.create_check(&self.cluster_id);
-        let is_unused = self.applied_proposals.find_row(&check.digest).is_none();
-        require_condition(
-            self.find_approver(bank) == Some(check.key) && is_unused,
-            Rejection::InsufficientApprovals,
-        )?;
+        let digest =
+            self.find_unused_approval(bank, approved).ok_or(Rejection::InsufficientApprovals)?;
         require_condition(
             self.totals.ledger_time <= approved.expires_at,
             Rejection::ProposalExpired,
         )?;
         let undo = self.enrol_terminal(bank, approved.enrolment, Some(approved.permissions))?;
-        self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(check.digest, ())));
+        self.record_applied_digest(digest);
         Ok(undo)
+    }
+
+    /// Returns the digest of `approved`, if the approver of `bank` has signed it and it is unused.
+    pub fn find_unused_approval(
+        &self,
+        bank: BankId,
+        approved: &ApprovedEnrolment,
+    ) -> Option<Digest> {
+        let check = approved.create_check(&self.cluster_id);
+        let is_unused = self.applied_proposals.find_row(&check.digest).is_none();
+        (self.find_approver(bank) == Some(check.key) && is_unused).then_some(check.digest)
+    }
+
+    /// Uses up a proposal or an approval.
+    pub fn record_applied_digest(&mut self, digest: Digest) {
+        self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
     }
 
     /// The proof was verified with the request's signature. Only explicit `permissions` replace

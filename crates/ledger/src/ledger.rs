@@ -8,7 +8,7 @@ use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
     Lifetime, Micros, Operation, Outcome, PageScope, Parameters, Participants, ProtocolRules,
-    PublicKey, Refusal, Rejection, RequestId, RulesVersion,
+    PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
@@ -132,6 +132,11 @@ impl Ledger {
         self.state.active_keys = keys;
     }
 
+    /// Names the rules of the next blocks' epoch.
+    pub fn set_rules(&mut self, rules: Rules) {
+        self.state.rules = rules;
+    }
+
     /// Names the latest rules version that every running member supports, for the next blocks.
     pub fn set_common_rules_version(&mut self, version: RulesVersion) {
         self.state.common_rules_version = version;
@@ -190,6 +195,7 @@ impl Ledger {
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
         self.state.prune_returned_amounts();
+        self.state.advance_retention_horizons(previous_totals.ledger_time);
         self.state.undo_log.reserve(3 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();

@@ -22,6 +22,12 @@ impl State {
             {
                 // The admin gets a confirmation, which no older request may undo.
                 _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
+                if let BankAction::EnrolApproved(approved) = &**action
+                    && self.rules.consumes_repeated_approvals
+                    && let Some(digest) = self.find_unused_approval(bank, approved)
+                {
+                    self.record_applied_digest(digest);
+                }
                 true
             }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),

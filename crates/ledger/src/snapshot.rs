@@ -68,6 +68,8 @@ pub enum Item {
     Funding(FundingFingerprint, FundingFingerprint),
     Calendar(CalendarState),
     AlertRules(BankId, Vec<WatchedRule>),
+    /// Only snapshots from rules version 6 on have it.
+    OpeningCaps(Arc<[Option<u64>]>),
 }
 
 /// Packs `items` into chunks.
@@ -146,6 +148,11 @@ impl LedgerSnapshot {
             .chain(calendar.map(Item::Calendar))
             .chain(alert_rules.iter().map(|(&bank, rules)| Item::AlertRules(bank, rules.clone())))
             .chain(self.reservations.iter().cloned().map(Item::Reservation))
+            .chain(
+                Some(self.totals.opening_caps.clone())
+                    .filter(|caps| !caps.is_empty())
+                    .map(Item::OpeningCaps),
+            )
     }
 
     fn iterate_items(&self) -> impl Iterator<Item = Item> {
@@ -354,6 +361,7 @@ impl Ledger {
             Item::AlertRules(bank, rules) => {
                 Arc::make_mut(&mut state.totals.alert_rules).insert(bank, rules);
             }
+            Item::OpeningCaps(caps) => state.totals.opening_caps = caps,
             Item::End(totals) => {
                 let (bank_count, expected_count) = (totals.banks.len(), state.totals.banks.len());
                 if bank_count != expected_count {

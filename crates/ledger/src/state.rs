@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     AcceptanceRule, Access, AgentDirectory, BankId, Day, Digest, Entry, EntryPosition, Genesis,
-    Height, Micros, Participants, Permissions, ProtocolRules, PublicKey, RulesVersion, WriteTime,
+    Height, Micros, Participants, Permissions, ProtocolRules, PublicKey, Rules, RulesVersion,
+    WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
@@ -102,6 +103,9 @@ pub struct Totals {
     pub(crate) calendar: CalendarState,
     #[borsh(skip)]
     pub(crate) alert_rules: Arc<BTreeMap<BankId, Vec<WatchedRule>>>,
+    /// By bank, the debit cap at the latest close. It is empty until the rules need it.
+    #[borsh(skip)]
+    pub(crate) opening_caps: Arc<[Option<u64>]>,
 }
 
 pub(crate) enum Undo {
@@ -145,6 +149,8 @@ pub(crate) struct State {
     pub active_keys: Vec<PublicKey>,
     /// Likewise. See [`crate::Ledger::set_common_rules_version`].
     pub common_rules_version: RulesVersion,
+    /// Likewise. See [`crate::Ledger::set_rules`].
+    pub rules: Rules,
     /// Also an input. See [`crate::Ledger::set_committee`].
     pub committee: wulan_types::Committee,
     /// The last block of each closed business day.
@@ -195,6 +201,7 @@ impl State {
                 settlement_agent: AgentState::default(),
                 calendar: CalendarState::default(),
                 alert_rules: Arc::default(),
+                opening_caps: Arc::default(),
             },
             accounts: Accounts::from_genesis(genesis),
             keys,
@@ -204,6 +211,7 @@ impl State {
             setting_times: Registry::default(),
             may_have_unrecorded_writes: genesis.parameters.rules_version.is_none(),
             common_rules_version: genesis.parameters.get_initial_rules_version(),
+            rules: Rules::from_version(genesis.parameters.get_initial_rules_version()),
             active_keys: genesis.members.iter().map(|member| member.signing_key).collect(),
             committee: genesis.create_committee(Arc::new(wulan_types::Ed25519)),
             closed_days: Registry::default(),
@@ -237,10 +245,20 @@ impl State {
         latest_day.is_some_and(|(_, last_height)| last_height == height)
     }
 
+    /// Returns the last block of the day before that of block `height`, which is executing.
+    pub fn find_previous_close(&self, height: Height) -> Option<Height> {
+        let day = self.closed_days.get_row_count() - Day::from(self.is_day_end(height));
+        self.closed_days.find_row(&day).map(|(_, last_height)| last_height)
+    }
+
     pub fn start_day(&mut self) {
         self.totals.settlement_agent.start_day();
         for bank in &mut self.totals.banks {
             bank.base_balance += std::mem::take(&mut bank.net_position);
+        }
+        if self.rules.checks_cap_after_close {
+            self.totals.opening_caps =
+                self.totals.banks.iter().map(|bank| bank.debit_cap).collect();
         }
     }
 

@@ -143,7 +143,7 @@ impl Executor {
             },
         };
         frontier.add_batches(committee, &cut, &batches);
-        let common_rules_version = state.common_rules_version;
+        let (rules, common_rules_version) = (state.get_rules(), state.common_rules_version);
         let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
@@ -154,6 +154,7 @@ impl Executor {
         let requests =
             (batches.iter().filter(|batch| is_time_known && (permits_coding || !batch.is_coded())))
                 .map(|batch| (&batch.requests[..], self.prefetched_batches.get(&batch.id)));
+        self.ledger.set_rules(rules);
         self.ledger.set_common_rules_version(common_rules_version);
         self.ledger.set_committee(committee);
         self.ledger.set_active_keys(committee.list_active_keys(&frontier.tips));
@@ -237,7 +238,7 @@ impl TentativeBlock {
         state.adopt_identities(&execution);
         let (decision, ends_epoch) = state.finish_block(&cut, execution.protocol_rules);
 
-        state.history.raise_watermark();
+        state.history.raise_watermark(state.get_rules());
         state.commitments.oldest_height = state.history.find_oldest_height();
         state.commitments.add_block(state.height, state.ledger_time, state.header_digest, &rows);
         let commitments = Some(&state.commitments);

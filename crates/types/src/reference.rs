@@ -43,6 +43,16 @@ impl Reference {
         }
     }
 
+    /// Returns whether it has the form of a UUID, as a UETR does. Execution depends on the result.
+    pub fn is_uuid(&self) -> bool {
+        let bytes = self.as_str().as_bytes();
+        bytes.len() == 36
+            && bytes.iter().enumerate().all(|(index, byte)| match index {
+                8 | 13 | 18 | 23 => *byte == b'-',
+                _ => byte.is_ascii_hexdigit(),
+            })
+    }
+
     /// Parses the text of a lookup. Unlike [`FromStr`], it accepts all that the ledger accepts.
     pub fn parse_for_lookup(text: &str) -> Result<Self, DecodeError> {
         // Decomposed text may exceed the length limit that its composed form meets.

@@ -10,7 +10,7 @@ pub type RulesVersion = u16;
 /// The lowest rules version that a replica executes. The `migration` crate converts earlier states.
 pub const BASE_RULES_VERSION: RulesVersion = 5;
 /// The latest rules version that this program executes.
-pub const LATEST_RULES_VERSION: RulesVersion = 5;
+pub const LATEST_RULES_VERSION: RulesVersion = 6;
 
 /// Numbers the messages between replicas. A link uses the highest version that both ends support.
 pub type LinkVersion = u16;
@@ -25,6 +25,32 @@ pub const UPGRADE_EPOCH_GAP: Epoch = 2_000;
 pub const UPGRADE_LANE_POSITION: u64 = (7 << 21) << SEQUENCE_BITS;
 
 /// The behaviour of one rules version. Code tests its flags, and never compares version numbers.
-/// There is none while only one version executes. `tests/history/next_release.patch` adds one.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
-pub struct Rules {}
+pub struct Rules {
+    /// An expired instant record goes on binding its reference.
+    pub retains_instant_records: bool,
+    /// An acceptance after the close of the reservation's day must fit the new day's debit cap.
+    pub checks_cap_after_close: bool,
+    /// An approval is used up also if its enrolment was already in effect.
+    pub consumes_repeated_approvals: bool,
+    /// A new time zone moves the close of an open business day whose date has not begun.
+    pub moves_close_with_zone: bool,
+    /// The intact blocks of a segment with an excluded one still need an archive.
+    pub archives_partial_segments: bool,
+    /// A cut's timestamp is proposed and checked by the range of the members' clocks, not their median.
+    pub tolerates_clock_spread: bool,
+}
+
+impl Rules {
+    pub fn from_version(version: RulesVersion) -> Self {
+        let has_version_6 = version >= 6;
+        Self {
+            retains_instant_records: has_version_6,
+            checks_cap_after_close: has_version_6,
+            consumes_repeated_approvals: has_version_6,
+            moves_close_with_zone: has_version_6,
+            archives_partial_segments: has_version_6,
+            tolerates_clock_spread: has_version_6,
+        }
+    }
+}

@@ -183,6 +183,15 @@ impl AuthorityModel {
             .collect()
     }
 
+    /// Uses up the approval in `operation`, if it has one by the approver of `bank`.
+    pub fn consume_approval(&mut self, bank: BankId, operation: &Operation) {
+        if let Some(BankAction::EnrolApproved(approved)) = operation.get_bank_action()
+            && self.approvers.get(&bank) == Some(&approved.approval.key)
+        {
+            self.used_approvals.push(*approved);
+        }
+    }
+
     /// Records the effect of a valid `operation` on keys and proposals.
     pub fn apply_operation(
         &mut self,
@@ -192,9 +201,7 @@ impl AuthorityModel {
     ) {
         let Some(bank) = self.get_bank(signer) else { return };
         let enrolled_key = operation.get_enrolment().map(|enrolment| enrolment.terminal);
-        if let Some(BankAction::EnrolApproved(approved)) = operation.get_bank_action() {
-            self.used_approvals.push(*approved);
-        }
+        self.consume_approval(bank, operation);
         self.enrolment_times.extend(enrolled_key.zip(Some(ledger_time)));
         match operation {
             Operation::Bank(action) | Operation::RenewedBank(action, _) => match **action {

@@ -6,9 +6,9 @@ use foldhash::{HashMap, HashMapExt};
 use rayon::prelude::*;
 use wulan_types::testing::{ModelHost, ModelRequest, ReferenceModel, SchemeModel};
 use wulan_types::{
-    Access, AccountId, BankAction, BankId, CompactRequest, ConsortiumAction, Day, Entry,
-    EntryPosition, Genesis, Height, Micros, Operation, Outcome, Permissions, PublicKey, Rejection,
-    RequestId, SECOND,
+    Access, AccountId, BankAction, BankId, BlockHeader, CompactRequest, ConsortiumAction, Day,
+    DecisionRecord, Entry, EntryPosition, Epoch, Genesis, Height, Micros, Operation, Outcome,
+    Permissions, PublicKey, Rejection, RequestId, Rules, SECOND,
 };
 
 use super::authority::AuthorityModel;
@@ -33,6 +33,8 @@ pub(super) struct LedgerModel<'a> {
     net_positions: Vec<i128>,
     debit_caps: Vec<Option<u64>>,
     references: ReferenceModel,
+    /// The next epoch and its rules, once they are decided.
+    decided_rules: Option<(Epoch, Rules)>,
     returns: ReturnModel,
     scheme: SchemeModel,
     /// The entries that execution must generate next.
@@ -75,6 +77,7 @@ impl<'a> LedgerModel<'a> {
             net_positions,
             debit_caps: vec![None; genesis.members.len()],
             references: ReferenceModel::new(genesis),
+            decided_rules: None,
             returns: ReturnModel::default(),
             scheme: SchemeModel::new(genesis),
             generated: VecDeque::new(),
@@ -89,7 +92,14 @@ impl<'a> LedgerModel<'a> {
         result
     }
 
-    pub fn start_block(&mut self, height: Height, ledger_time: Micros) {
+    pub fn start_block(&mut self, header: &BlockHeader, decision: Option<&DecisionRecord>) {
+        let BlockHeader { height, epoch, ledger_time, .. } = *header;
+        if let Some((_, rules)) = self.decided_rules.take_if(|decided| decided.0 <= epoch) {
+            self.references.rules = rules;
+        }
+        if let Some(next) = decision.map(|record| &record.decision.configuration) {
+            self.decided_rules = Some((next.epoch, Rules::from_version(next.rules_version)));
+        }
         self.references.start_block(ledger_time);
         self.returns.remove_ended_credits(&self.references);
         self.generated =
@@ -161,6 +171,9 @@ impl<'a> LedgerModel<'a> {
                         let write = (entry.operation.get_setting_write(&entry.id))
                             .filter(|write| !self.authority.is_superseded(write));
                         self.authority.setting_times.extend(write);
+                    }
+                    if self.references.rules.consumes_repeated_approvals {
+                        self.authority.consume_approval(bank, &entry.operation);
                     }
                 }
                 if created_at.saturating_sub(ledger_time) > MAX_BACKDATING {
@@ -293,12 +306,11 @@ impl<'a> LedgerModel<'a> {
                 ConsortiumAction::SetReferenceLimits { .. }
                 | ConsortiumAction::SetInstantReferenceLimits { .. }
                 | ConsortiumAction::SetReferenceShare { .. }
-                | ConsortiumAction::SetTimeZone(_) => {
-                    self.references.apply_action(&request.proposal.action)
-                }
-                ConsortiumAction::UpdateAgents(_)
+                | ConsortiumAction::SetTimeZone(_)
+                | ConsortiumAction::UpdateAgents(_)
                 | ConsortiumAction::SetSettlementAgent(_)
                 | ConsortiumAction::SetCalendar(_) => {
+                    self.references.apply_action(&request.proposal.action);
                     self.scheme.apply_consortium_action(&self.references, &request.proposal.action)
                 }
                 ConsortiumAction::SetApprover { .. }

@@ -153,7 +153,7 @@ impl<'a> Replay<'a> {
 
 fn execute_block(model: &mut LedgerModel, block: &BlockRecord, violations: &mut Violations) {
     let height = block.header.height;
-    model.start_block(height, block.header.ledger_time);
+    model.start_block(&block.header, block.decision.get_record());
     let is_closing =
         |entry: &&Entry| entry.get_alert().is_some() || entry.get_closed_date().is_some();
     let entries = get_entries(block);

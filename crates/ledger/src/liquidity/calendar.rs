@@ -24,12 +24,17 @@ impl State {
             .find(|&(_, closes_at)| closes_at > min_time)
     }
 
-    /// The open day keeps its close if that is due, or if the new one has passed, so that its date is
-    /// not skipped.
     pub fn set_calendar(&mut self, calendar: Option<&BusinessCalendar>) -> Result<(), Rejection> {
         let is_valid = calendar.is_none_or(|own| own.validate_ranges().is_ok());
         require_condition(is_valid, Rejection::InvalidArgument)?;
         self.totals.calendar.calendar = calendar.cloned().map(Arc::new);
+        self.schedule_close();
+        Ok(())
+    }
+
+    /// Applies a new calendar or time zone. The open day keeps its close if that is due, or if the new
+    /// one has passed, so that its date is not skipped.
+    pub fn schedule_close(&mut self) {
         let now = self.totals.ledger_time;
         let is_new_close_past = self.totals.calendar.open_day.is_some_and(|(date, _)| {
             self.find_business_day(date, 0).is_some_and(|new| new.0 == date && new.1 <= now)
@@ -39,7 +44,6 @@ impl State {
             let start = TimeZone::default().get_date(now).add_days(-2);
             self.totals.calendar.open_day = self.find_business_day(start, now);
         }
-        Ok(())
     }
 
     fn find_due_date(&self) -> Option<Date> {

@@ -7,6 +7,7 @@ use wulan_types::{
 };
 
 use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key, truncate_key};
+use super::retention::is_binding;
 use super::table::{ReferenceExtents, ReferenceReads, TableId, TableLookup};
 use crate::duplicates::{Fingerprint, get_fingerprint};
 use crate::state::State;
@@ -101,6 +102,15 @@ impl<'a> Claim<'a> {
         payment.get_lifetime()
     }
 
+    pub fn get_reference(&self) -> Option<&Reference> {
+        match self {
+            Self::Payment(payment) | Self::Recall(_, payment) => Some(&payment.transfer.reference),
+            Self::Import(import) => Some(&import.reference),
+            Self::Reference(reference) => Some(reference),
+            Self::List(_) => None,
+        }
+    }
+
     /// Returns the reference, unless a converted rejection does not bind this claim.
     fn get_final_reference(&self) -> Option<&Reference> {
         match self {
@@ -185,13 +195,17 @@ pub(super) struct ClaimLookup {
     /// By lifetime.
     tables: [TableLookup; 2],
     converted_rejection: Option<Box<TableLookup>>,
+    /// An instant record before this time is only retained.
+    instant_horizon: Micros,
+    /// See [`State::compute_binding_time`].
+    binding_time: Micros,
 }
 
 /// The held records of one key.
 pub(super) struct HeldRecords {
     /// The one with the latest verdict.
     pub record: ReferenceRecord,
-    /// The latest `last_time` under the claim's own key, by lifetime.
+    /// The latest `last_time` under the claim's own key, by lifetime. A retained record has none.
     pub last_times: [Option<Micros>; 2],
 }
 
@@ -206,10 +220,14 @@ impl ClaimLookup {
             return Ok(None);
         }
         extents.require_extents(lookups().flat_map(|lookup| &lookup.candidates))?;
-        let records = self.tables.each_ref().map(|lookup| lookup.find_latest_record(extents));
+        let [standard, mut instant] =
+            self.tables.each_ref().map(|lookup| lookup.find_latest_record(extents));
+        let retained = (instant.take_if(|record| record.last_time < self.instant_horizon))
+            .filter(|record| is_binding(record, self.binding_time));
+        let records = [standard, instant.or(retained)];
         let record = (records.into_iter().flatten().max_by_key(|record| record.position))
             .or_else(|| self.converted_rejection.as_ref()?.find_latest_record(extents));
-        let last_times = records.map(|record| Some(record?.last_time));
+        let last_times = [standard, instant].map(|record| Some(record?.last_time));
         Ok(record.map(|record| HeldRecords { record, last_times }))
     }
 }
@@ -225,7 +243,7 @@ impl State {
         let bank = digests.bank;
         let look_up_key = |lifetime, key, may_be_stored| {
             let id = TableId { bank, lifetime };
-            self.references[id].look_up_key(key, may_be_stored, self.get_horizon(id))
+            self.references[id].look_up_key(key, may_be_stored, self.get_retention_horizon(id))
         };
         let tables = Lifetime::ALL.map(|lifetime| {
             look_up_key(lifetime, digests.key, digests.may_be_stored[lifetime as usize])
@@ -235,6 +253,13 @@ impl State {
             .filter(|_| converted_time >= Some(tables[Lifetime::Standard as usize].horizon))
             .map(|reference| compute_key("rejected-reference", reference))
             .map(|key| look_up_key(Lifetime::Standard, key, true).into());
-        ClaimLookup { tables, converted_rejection }
+        // Nearly every reference is new, and needs neither time.
+        let (instant_horizon, binding_time) = if tables[Lifetime::Instant as usize].is_empty() {
+            (0, 0)
+        } else {
+            let id = TableId { bank, lifetime: Lifetime::Instant };
+            (self.get_horizon(id), self.compute_binding_time(claim))
+        };
+        ClaimLookup { tables, converted_rejection, instant_horizon, binding_time }
     }
 }

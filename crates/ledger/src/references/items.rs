@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{BankId, Date, DecodeError, Lifetime, PublicKey, TimeZone};
+use wulan_types::{BankId, Date, DecodeError, Lifetime, Micros, PublicKey, TimeZone};
 
 use super::table::TableSnapshot;
 use super::{BankPolicy, KeyUsage, TableId};
@@ -22,6 +22,8 @@ pub enum ReferenceItem {
         key_row: u32,
         usage: KeyUsage,
     },
+    /// By bank. Only snapshots from rules version 6 on have it.
+    RetentionHorizons(Vec<Micros>),
 }
 
 pub(crate) struct ReferenceSnapshot {
@@ -54,6 +56,11 @@ impl ReferenceSnapshot {
                     .map(|(start, zone)| ReferenceItem::TimeZone(*start, zone.clone())),
             )
             .chain(usages)
+            .chain(
+                Some(policy.retention_horizons.clone())
+                    .filter(|horizons| !horizons.is_empty())
+                    .map(ReferenceItem::RetentionHorizons),
+            )
     }
 }
 
@@ -62,7 +69,7 @@ impl State {
         let tables = self.references.iterate_tables();
         ReferenceSnapshot {
             tables: tables
-                .map(|table| table.create_snapshot(self.get_horizon(table.get_id())))
+                .map(|table| table.create_snapshot(self.get_retention_horizon(table.get_id())))
                 .collect(),
             key_usages: self.key_usages.clone(),
         }
@@ -78,6 +85,7 @@ impl State {
                     bank_policy;
             }
             ReferenceItem::TimeZone(start, zone) => policy.insert_time_zone(start, zone),
+            ReferenceItem::RetentionHorizons(horizons) => policy.retention_horizons = horizons,
             ReferenceItem::KeyUsage { lifetime, key_row, usage } => {
                 let bank = (key_row < self.keys.get_row_count())
                     .then(|| self.keys.get_row(key_row).1.bank)

@@ -9,6 +9,7 @@ mod key_usage;
 mod policy;
 mod prefetch;
 mod record;
+mod retention;
 mod rules;
 mod status;
 mod table;

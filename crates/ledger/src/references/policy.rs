@@ -113,6 +113,8 @@ pub(crate) struct ReferencePolicy {
     pub banks: Vec<BankPolicy>,
     /// Each applies from its date until that of the next. The first starts at [`Date::MIN`].
     pub time_zones: Vec<(Date, TimeZone)>,
+    /// By bank, the earliest last time of a retained instant record. It is empty until the rules retain them.
+    pub retention_horizons: Vec<Micros>,
 }
 
 impl ReferencePolicy {
@@ -125,6 +127,7 @@ impl ReferencePolicy {
         Self {
             banks: BankId::list_first(genesis.members.len()).map(create_policy).collect(),
             time_zones: vec![(Date::MIN, genesis.parameters.time_zone.clone().unwrap_or_default())],
+            retention_horizons: Vec::new(),
         }
     }
 
@@ -183,6 +186,15 @@ impl ReferencePolicy {
         require_condition((1..=100).contains(&percent), Rejection::InvalidArgument)?;
         self.find_bank_mut(bank)?.share_percent = percent;
         Ok(())
+    }
+
+    /// Returns the latest day that has begun at `time`.
+    pub fn find_day(&self, time: Micros) -> Date {
+        let mut day = TimeZone::default().get_date(time).add_days(MAX_ZONE_LEAD_DAYS);
+        while day > Date::MIN && self.get_time_zone(day).get_day_start(day) > time {
+            day = day.add_days(-1);
+        }
+        day
     }
 
     /// Applies `zone` to the days that have not begun, so that no accepted payment gets a later last time.

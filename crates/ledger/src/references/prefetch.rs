@@ -111,7 +111,7 @@ impl ReferencePrefetch {
                         .for_each(|claim| claim.may_be_stored[lifetime as usize] = false);
                     continue;
                 }
-                let horizon = self.policy.get_table(id).get_horizon(self.ledger_time);
+                let horizon = self.policy.get_retention_horizon(id, self.ledger_time);
                 pages.prefetch_keys(&keys);
                 for claim in group.iter_mut() {
                     // A rollback can lower the horizon, so an expired record is not absent.

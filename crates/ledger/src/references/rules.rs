@@ -7,12 +7,13 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Access, CompactRequest, EntryPosition, Micros, Operation, Outcome, PaymentDate, PaymentStatus,
-    RENEWALS_PER_LIFETIME, ReferenceLimits, ReferencedTransfer, Rejection,
+    Access, CompactRequest, EntryPosition, Lifetime, Micros, Operation, Outcome, PaymentDate,
+    PaymentStatus, RENEWALS_PER_LIFETIME, ReferenceLimits, ReferencedTransfer, Rejection,
 };
 
 use super::claim::{Claim, ClaimDigests};
-use super::record::{ReferenceRecord, Verdict};
+use super::record::{ReferenceKey, ReferenceRecord, Verdict};
+use super::retention::MAX_INSTANT_COPIES;
 use super::table::{ReferenceReads, TableId};
 use crate::append::push_with_prefetch;
 use crate::limits::{compute_share, require_condition};
@@ -92,6 +93,7 @@ impl State {
                     Rejection::RecordNotRenewed,
                 )?;
                 (permission.and_then(|()| self.require_capacity(id, key_row)))
+                    .and_then(|()| self.require_free_copy(id, digests.key))
                     .or(Err(Rejection::RecordNotRenewed))?;
                 let last_time = self.compute_renewed_time(id, claim.get_date(), last_time);
                 self.insert_record(
@@ -210,6 +212,17 @@ impl State {
             .test_held_count(horizon, &self.loaded_extents, is_below_limit)
             .map_err(|reads| self.defer_block(reads))?;
         require_condition(has_capacity, Rejection::ReferenceTableFull)
+    }
+
+    /// Without retention, [`RENEWALS_PER_LIFETIME`] alone bounds the copies of a record.
+    fn require_free_copy(&mut self, id: TableId, key: ReferenceKey) -> Result<(), Rejection> {
+        if !self.rules.retains_instant_records || id.lifetime != Lifetime::Instant {
+            return Ok(());
+        }
+        let copy_count = self.references[id]
+            .count_copies(key, self.get_retention_horizon(id), &self.loaded_extents)
+            .map_err(|reads| self.defer_block(reads))?;
+        require_condition(copy_count < MAX_INSTANT_COPIES, Rejection::RecordNotRenewed)
     }
 
     /// Appends `record`, for at least one lifetime from now. Returns it with that time.

@@ -149,6 +149,7 @@ impl Ledger {
             key_limit: state.compute_key_limit(id, key_count, held_count),
             sustainable_rate: limits
                 .compute_sustainable_rate(lifetime, policy.get_bank(bank).share_percent),
+            retention_us: state.totals.ledger_time.saturating_sub(state.get_retention_horizon(id)),
         }
     }
 }

@@ -127,6 +127,7 @@ impl State {
         &mut self,
         reservation: &Reservation,
         decline_reason: Option<ReturnReason>,
+        height: Height,
     ) -> Result<(), Rejection> {
         let (transfer, now) = (reservation.get_transfer(), self.totals.ledger_time);
         let (ReferencedTransfer { from, to, amount, terms, .. }, id) =
@@ -143,6 +144,18 @@ impl State {
         });
         let is_closed = self.require_open_bank(to.bank).is_err();
         require_condition(!is_blocked && !is_closed, Rejection::Cancelled)?;
+        // The credits that covered the reservation belong to a closed day.
+        if self.rules.checks_cap_after_close
+            && self.find_previous_close(height) >= Some(reservation.record.position.height)
+        {
+            let payer = &self.totals.banks[usize::from(from.bank)];
+            let net_debit = i128::from(*amount) - payer.net_position;
+            // Within a day, a lower cap does not affect what is held already.
+            let opening_cap = self.totals.opening_caps.get(usize::from(from.bank));
+            let mut caps = opening_cap.into_iter().chain([&payer.debit_cap]);
+            let is_within_cap = caps.any(|cap| cap.is_none_or(|cap| net_debit <= cap.into()));
+            require_condition(is_within_cap, Rejection::Cancelled)?;
+        }
         let (debited, credited) = (self.get_account(*from)?, self.get_account(*to)?);
         self.move_funds((from.bank, debited), (to.bank, credited), *amount);
         Ok(())
@@ -155,15 +168,15 @@ impl State {
         position: EntryPosition,
     ) -> Option<Entry> {
         let reservation = self.reservations.remove_reservation(answer.reservation)?;
-        let (verdict, outcome) = match self.decide_reservation(&reservation, answer.decline_reason)
-        {
+        let result = self.decide_reservation(&reservation, answer.decline_reason, position.height);
+        let (verdict, outcome) = match result {
             Ok(()) => (Verdict::Settled, Outcome::Settled),
             Err(reason) => (Verdict::Rejected(reason), Outcome::Rejected(reason)),
         };
         let transfer = reservation.get_transfer().clone();
         let id = get_table_id(&transfer);
-        // Once the first record has expired, another payment may have taken the reference.
-        if reservation.record.last_time >= self.get_horizon(id) {
+        // Once the first record is dropped, another payment may have taken the reference.
+        if reservation.record.last_time >= self.get_retention_horizon(id) {
             let record = ReferenceRecord { verdict, position, ..reservation.record };
             self.insert_record(id, reservation.key_row, record);
         }

@@ -36,6 +36,7 @@ pub const FINAL_TERMS: PaymentTerms = PaymentTerms {
     is_payee_omitted: false,
     content_tag: None,
 };
+pub const UETR: &str = "8a562c67-ca16-48ba-b074-65581be6f011";
 pub const APPROVER: KeyName = ("approver", 0, 0);
 pub const TERMINAL: KeyName = ("terminal", 0, 0);
 pub const ACCESS: Access =

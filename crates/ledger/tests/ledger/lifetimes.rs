@@ -6,10 +6,10 @@ use wulan_types::*;
 
 use crate::fixture::*;
 
-const INSTANT_LIFETIME: Micros = 900 * SECOND;
-const REPEAT: Outcome = AlreadySettled { height: 1, index: 0 };
+pub const INSTANT_LIFETIME: Micros = 900 * SECOND;
+pub const REPEAT: Outcome = AlreadySettled { height: 1, index: 0 };
 
-fn create_dated(amount: u64, reference: &str, day: i16) -> Operation {
+pub fn create_dated(amount: u64, reference: &str, day: i16) -> Operation {
     create_payment(
         amount,
         reference,
@@ -17,7 +17,7 @@ fn create_dated(amount: u64, reference: &str, day: i16) -> Operation {
     )
 }
 
-fn create_instant(reference: &str, accepted_at: Micros) -> Operation {
+pub fn create_instant(reference: &str, accepted_at: Micros) -> Operation {
     create_payment(1, reference, PaymentTerms::from_date(PaymentDate::AcceptedAt(accepted_at)))
 }
 

@@ -235,6 +235,13 @@ impl Model {
             let is_written = outcome == Outcome::Applied
                 || (is_bank_action && outcome == Outcome::AlreadyApplied);
             self.setting_writes.extend(write.filter(|_| is_written));
+            if let Some(BankAction::EnrolApproved(own)) = request.operation.get_bank_action()
+                && outcome == Outcome::AlreadyApplied
+                && self.references.rules.consumes_repeated_approvals
+                && self.approvers.get(&bank) == Some(&own.approval.key)
+            {
+                self.used_approvals.push((own.enrolment, own.permissions, own.expires_at));
+            }
             Ok(Some(outcome))
         }
     }
@@ -557,10 +564,7 @@ impl Model {
         match request.proposal.action.clone() {
             ConsortiumAction::UpdateAgents(_)
             | ConsortiumAction::SetSettlementAgent(_)
-            | ConsortiumAction::SetCalendar(_) => {
-                scheme_defect.map_or(Ok(()), Err)?;
-                self.scheme.apply_consortium_action(&self.references, &request.proposal.action);
-            }
+            | ConsortiumAction::SetCalendar(_) => scheme_defect.map_or(Ok(()), Err)?,
             action @ (ConsortiumAction::ReplaceKeys(_)
             | ConsortiumAction::SetSuspended { .. }
             | ConsortiumAction::AddBank { .. }
@@ -647,6 +651,7 @@ impl Model {
             }
         }
         self.references.apply_action(&request.proposal.action);
+        self.scheme.apply_consortium_action(&self.references, &request.proposal.action);
         self.proposals.push(request.proposal.clone());
         Ok(())
     }

@@ -82,7 +82,7 @@ impl Generator<'_> {
     fn sample_recorded_operation(&mut self, bank: ReplicaId, time: Micros) -> Operation {
         let (from, terms) =
             ((self.sample_bank(bank), self.sample_item(&[0, 0, 0, 7])), self.sample_terms(time));
-        let reference = self.sample_item(&["A", "A", "B", "C", "D"]);
+        let reference = self.sample_item(&["A", "A", "B", "C", UETR]);
         match self.random.random_range(0..12) {
             0 => Operation::DeclareList(
                 ListDeclaration {
@@ -183,7 +183,7 @@ impl Generator<'_> {
     }
 
     fn sample_consortium_request(&mut self, account: AccountId, amount: u64) -> Operation {
-        let version = self.sample_item(&[4, 5, 6]);
+        let version = self.sample_item(&[4, 5, LATEST_RULES_VERSION + 1, LATEST_RULES_VERSION]);
         let rules = ProtocolRules {
             pinned: self.sample_item(&[None, Some(ProtocolKind::Pbft)]),
             barred: vec![self.sample_item(&ProtocolKind::ALL[..2])],
@@ -551,6 +551,12 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
         has_scheme,
     };
     let mut committed_entries = Vec::new();
+    // The latest rules apply from the start, from the middle or never.
+    let activation_height = [0, 0, 15, Height::MAX][(seed / 4 % 4) as usize];
+    let get_rules = |height| match height < activation_height {
+        true => Rules::from_version(BASE_RULES_VERSION),
+        false => Rules::from_version(LATEST_RULES_VERSION),
+    };
     let mut ledger = Ledger::from_genesis(genesis);
     // This one sees only committed blocks, and is never restored.
     let mut plain_ledger = Ledger::from_genesis(genesis);
@@ -572,6 +578,8 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
                 let mut requests: Vec<_> =
                     (0..20).map(|_| generator.sample_request(time)).collect();
                 requests.extend((0..6).filter_map(|_| generator.sample_return(time)));
+                model.references.rules = get_rules(height);
+                ledger.set_rules(get_rules(height));
                 let expected = model.execute_block(height, time, &requests);
                 assert_eq!(ledger.execute_block(height, time, requests.iter()).unwrap(), expected);
                 assert_eq!(expected.net_positions.iter().sum::<i128>(), 0);
@@ -595,6 +603,7 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
             4..9 => {
                 ledger.commit_block();
                 if let Some(block) = uncommitted.pop_front() {
+                    plain_ledger.set_rules(get_rules(block.height));
                     plain_ledger
                         .execute_block(block.height, block.time, block.requests.iter())
                         .unwrap();

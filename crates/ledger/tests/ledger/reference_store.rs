@@ -274,3 +274,52 @@ fn the_latest_copy_of_a_stored_rejection_is_prefetched_in_both_lifetimes() {
     );
     assert_eq!(fixture.count_records(), [1, PAGE_LENGTH]);
 }
+
+/// Instant payments live for 20 s, and the standard capacity retains two pages of them.
+#[test]
+fn retained_records_do_not_depend_on_what_is_in_memory() {
+    let mut fixture = create_fixture_without_shares(2 * PAGE_LENGTH);
+    let limits = ReferenceLimits { window_us: 20 * SECOND, capacity: u32::MAX / 4 };
+    fixture.run_consortium_action(ConsortiumAction::SetInstantReferenceLimits {
+        bank: BankId(0),
+        limits,
+    });
+    let genesis = fixture.cluster.genesis.clone();
+    let mut ledger = restore_ledger(&genesis, encode_ledger(&fixture.ledger)).unwrap();
+    let mut disk = Disk::default();
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(2);
+    let (mut next_number, mut old_outcomes) = (0, Vec::new());
+    for step in 0..60 {
+        // Replicas have dropped different expired pages when the retention begins.
+        let version = if step < 20 { BASE_RULES_VERSION } else { LATEST_RULES_VERSION };
+        fixture.ledger.set_rules(Rules::from_version(version));
+        ledger.set_rules(Rules::from_version(version));
+        fixture.time += random.random_range(1..14) * SECOND;
+        let terms = PaymentTerms::from_date(PaymentDate::AcceptedAt(fixture.time));
+        let numbers = next_number..next_number + random.random_range(2_000..7_000);
+        let old_numbers = Vec::from_iter((0..50).map(|_| random.random_range(0..=next_number)));
+        next_number = numbers.end;
+        let requests = Vec::from_iter(
+            (fixture.time..).zip(old_numbers.into_iter().chain(numbers)).map(|(time, number)| {
+                fixture.sign_request(TERMINAL, time, create_payment(1, &number.to_string(), terms))
+            }),
+        );
+        let expected = fixture.commit_requests(&requests);
+        let (execution, _) =
+            disk.execute_block(&mut ledger, fixture.height, fixture.time, &requests);
+        ledger.commit_block();
+        assert!(execution == expected, "the outcomes of step {step} differ");
+        let is_old_repeat = |entry: &Entry| matches!(entry.outcome, Outcome::AlreadySettled { height, .. } if height + 6 < fixture.height);
+        old_outcomes.extend(expected.entries[..50].iter().map(is_old_repeat).filter(|_| step > 30));
+        if step % 3 == 1 {
+            disk.write_snapshot(&mut ledger);
+            let chunks = disk.0.iter().map(|chunk| chunk.bytes.clone());
+            assert!(chunks.eq(encode_ledger(&fixture.ledger)), "snapshots differ at step {step}");
+            assert!(disk.0.iter().filter(|own| own.bytes.len() > 900_000).count() <= 6);
+        }
+        if step % 9 == 1 {
+            ledger = disk.restore_ledger(&genesis, StoredReferences::default());
+        }
+    }
+    assert!(old_outcomes.contains(&true) && old_outcomes.contains(&false));
+}

@@ -113,6 +113,7 @@ fn a_key_holds_at_most_half_of_the_capacity_that_other_keys_leave_free() {
         window_us: WINDOW,
         capacity: 40,
         held_count: 20,
+        retention_us: 100 * SECOND,
         key_count: 20,
         key_limit: 20,
         sustainable_rate: SustainableRate::default(),

@@ -8,10 +8,10 @@ use wulan_types::*;
 
 use crate::fixture::*;
 
-const PAYEE: KeyName = ("terminal", 1, 0);
+pub const PAYEE: KeyName = ("terminal", 1, 0);
 const TIMEOUT: Micros = 20 * SECOND;
 
-fn create_fixture() -> Fixture {
+pub fn create_fixture() -> Fixture {
     let mut fixture = Fixture::new();
     let rule = AcceptanceRule { first_account: 0, last_account: 0, timeout_us: TIMEOUT };
     assert_eq!(fixture.run_bank_action(1, BankAction::SetAcceptance(Some(rule))), Applied);
@@ -19,13 +19,13 @@ fn create_fixture() -> Fixture {
 }
 
 #[track_caller]
-fn reserve_payment(fixture: &mut Fixture, payment: &Operation) -> EntryPosition {
+pub fn reserve_payment(fixture: &mut Fixture, payment: &Operation) -> EntryPosition {
     let outcome = fixture.run_operation(TERMINAL, payment.clone());
     assert!(matches!(outcome, Reserved { .. }), "{outcome:?}");
     EntryPosition { height: fixture.height, index: 0 }
 }
 
-fn send_answer(fixture: &mut Fixture, key: KeyName, answer: ReservationAnswer) -> Vec<Outcome> {
+pub fn send_answer(fixture: &mut Fixture, key: KeyName, answer: ReservationAnswer) -> Vec<Outcome> {
     fixture.time += 1;
     let request =
         fixture.sign_request(key, fixture.time, Operation::AnswerReservations([answer].into()));

@@ -52,7 +52,7 @@ impl Repair {
     pub(super) fn update_archive_gaps(&mut self, context: &Context, state: &HistoryState) {
         self.archive_gaps = state.list_archive_only_heights(context.keyring.own_id);
         let pruned_heights = 0..=self.gaps.watermark.saturating_sub(1);
-        self.archive_gaps.extend(state.list_unarchivable_heights().gaps(&pruned_heights));
+        self.archive_gaps.extend(state.list_optional_heights().gaps(&pruned_heights));
         for run in context.environment.archived_heights.iter().filter(|run| !run.is_empty()) {
             self.archive_gaps.remove(run.clone());
         }

@@ -30,7 +30,7 @@ fn find_archived_height(
     if archived_heights.is_empty() {
         return state.get_watermark() - 1;
     }
-    let mut heights = state.list_unarchivable_heights();
+    let mut heights = state.list_optional_heights();
     heights.extend(archived_heights.iter().filter(|run| !run.is_empty()).cloned());
     heights.first().map_or(0, |run| *run.end())
 }

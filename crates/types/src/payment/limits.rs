@@ -158,6 +158,9 @@ pub struct ReferenceUsage {
     pub key_limit: u32,
     #[serde(default)]
     pub sustainable_rate: SustainableRate,
+    /// The age up to which records still bind their references. Expired instant records count.
+    #[serde(default)]
+    pub retention_us: Micros,
 }
 
 impl ReferenceUsage {

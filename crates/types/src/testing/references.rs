@@ -16,7 +16,7 @@ use crate::Rejection::{
 };
 use crate::{
     Access, BankId, ConsortiumAction, Digest, EntryPosition, Genesis, Lifetime, Micros, Operation,
-    Outcome, PaymentDate, PublicKey, ReferenceLimits, SECOND, TimeZone,
+    Outcome, PaymentDate, PublicKey, ReferenceLimits, Rules, SECOND, TimeZone,
 };
 
 const MAX_LEAD: Micros = 10 * SECOND;
@@ -75,8 +75,16 @@ struct Table {
     earlier_records: Option<(Micros, Micros)>,
     /// Each key's record, with the last time of its latest copy.
     records: HashMap<Key, (Record, Micros)>,
-    /// Every copy, in order of expiry.
+    /// Every held copy, in order of expiry.
     queue: VecDeque<(Micros, Key)>,
+    /// `None` unless expired copies are retained.
+    retention_horizon: Option<Micros>,
+    /// The expired copies that are retained, likewise in order.
+    retained_queue: VecDeque<(Micros, Key)>,
+    /// The count of all copies that have expired, retained or not.
+    expired_count: usize,
+    /// The count of each key's copies in both queues, if it exceeds one.
+    copy_counts: HashMap<Key, usize>,
     /// The records from the genesis, which precede `queue` and never expire.
     synthetic_count: usize,
     /// Each signer's counts of copies, by the last time of their bucket.
@@ -96,11 +104,30 @@ impl Table {
             self.earlier_records.map_or(time, |(window_us, _)| time.saturating_sub(window_us));
         let horizon = self.record_horizon.max(self.payment_horizon.min(limit));
         self.record_horizon = horizon;
-        while let Some((_, key)) = self.queue.pop_front_if(|(last_time, _)| *last_time < horizon) {
-            if self.records.get(&key).is_some_and(|&(_, last_time)| last_time < horizon) {
-                self.records.remove(&key);
+        while let Some(copy) = self.queue.pop_front_if(|(last_time, _)| *last_time < horizon) {
+            self.retained_queue.push_back(copy);
+            self.expired_count += 1;
+        }
+        self.drop_copies(self.retention_horizon.unwrap_or(horizon));
+    }
+
+    fn drop_copies(&mut self, horizon: Micros) {
+        while let Some((_, key)) = self.retained_queue.pop_front_if(|copy| copy.0 < horizon) {
+            match self.copy_counts.remove(&key) {
+                None => _ = self.records.remove(&key),
+                Some(2) => {}
+                Some(count) => _ = self.copy_counts.insert(key, count - 1),
             }
         }
+    }
+
+    /// Retains the copies from `min_time` on. `capacity` counts whole groups of 64 copies.
+    fn limit_retention(&mut self, min_time: Micros, capacity: u32) {
+        let retained_count = self.expired_count % 64 + (capacity as usize).next_multiple_of(64);
+        let last_excess = self.retained_queue.iter().nth_back(retained_count);
+        let horizon = last_excess.map_or(0, |copy| copy.0 + 1).max(min_time);
+        self.retention_horizon = self.retention_horizon.max(Some(horizon.min(self.record_horizon)));
+        self.drop_copies(self.retention_horizon.unwrap_or(0));
     }
 
     fn set_limits(&mut self, limits: ReferenceLimits, time: Micros) {
@@ -127,7 +154,9 @@ impl Table {
             _ => buckets.push((bucket_end, 1)),
         }
         self.queue.push_back((last_time, key));
-        self.records.insert(key, (record, last_time));
+        if self.records.insert(key, (record, last_time)).is_some() {
+            *self.copy_counts.entry(key).or_insert(1) += 1;
+        }
     }
 }
 
@@ -218,6 +247,8 @@ impl ModelRequest<'_> {
 /// The references of all banks.
 #[derive(Clone, Default)]
 pub struct ReferenceModel {
+    /// Those of the next block.
+    pub rules: Rules,
     time: Micros,
     /// By bank, the standard and the instant one.
     tables: Vec<[Table; 2]>,
@@ -245,6 +276,10 @@ impl ReferenceModel {
                 earlier_records: None,
                 records: HashMap::new(),
                 queue: VecDeque::new(),
+                retention_horizon: None,
+                retained_queue: VecDeque::new(),
+                expired_count: 0,
+                copy_counts: HashMap::new(),
                 synthetic_count: synthetic_count as usize,
                 buckets: HashMap::new(),
             }
@@ -254,6 +289,7 @@ impl ReferenceModel {
             tables: banks
                 .map(|bank| Lifetime::ALL.map(|lifetime| create_table(bank, lifetime)))
                 .collect(),
+            rules: Rules::from_version(genesis.parameters.get_initial_rules_version()),
             share_percents: vec![50; genesis.members.len()],
             time_zone: genesis.parameters.time_zone.clone().unwrap_or_default(),
             ..Self::default()
@@ -262,7 +298,17 @@ impl ReferenceModel {
 
     pub fn start_block(&mut self, ledger_time: Micros) {
         self.time = ledger_time;
-        self.tables.iter_mut().flatten().for_each(|table| table.advance_time(ledger_time));
+        for [standard, instant] in &mut self.tables {
+            if self.rules.retains_instant_records {
+                instant.retention_horizon.get_or_insert(instant.record_horizon);
+            }
+            standard.advance_time(ledger_time);
+            instant.advance_time(ledger_time);
+            if self.rules.retains_instant_records {
+                let min_time = standard.record_horizon.saturating_sub(26 * 3_600 * SECOND);
+                instant.limit_retention(min_time, standard.limits.capacity);
+            }
+        }
     }
 
     /// Applies a valid action, if it concerns references.
@@ -283,6 +329,10 @@ impl ReferenceModel {
             }
             _ => {}
         }
+    }
+
+    pub(super) fn count_banks(&self) -> usize {
+        self.tables.len()
     }
 
     pub fn has_return_window_ended(&self, bank: BankId, credited_at: Micros) -> bool {
@@ -337,6 +387,28 @@ impl ReferenceModel {
         })
     }
 
+    /// Returns whether the expired `record` with `last_time` answers `operation`, which has `date`.
+    fn is_bound_by(
+        &self,
+        operation: &Operation,
+        date: Option<PaymentDate>,
+        record: &Record,
+        last_time: Micros,
+    ) -> bool {
+        let text = operation.get_reference().map_or("", |reference| reference.as_str());
+        let is_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
+            && text.chars().all(|own| own == '-' || own.is_ascii_hexdigit());
+        let time = self.convert_date(date).map_or(self.time, |(first, _)| first);
+        let utc_date = TimeZone::default().get_date(time);
+        let days = (-2..=2).map(|offset| utc_date.add_days(offset));
+        let starts = days.map(|day| self.get_zone(day).get_day_start(day));
+        let day_start = match date {
+            Some(PaymentDate::Day(_)) => time,
+            _ => starts.rev().find(|&start| start <= time).unwrap_or(0),
+        };
+        is_uuid || last_time >= day_start || matches!(record.outcome, Outcome::Reserved { .. })
+    }
+
     fn get_table(&mut self, request: &ModelRequest) -> &mut Table {
         &mut self.tables[usize::from(request.access.bank)][request.get_table_index()]
     }
@@ -376,8 +448,13 @@ impl ReferenceModel {
             _ => {}
         }
         let late_reason = (is_late_return && date.is_none()).then_some(ReturnWindowEnded);
-        let mut tables = self.tables[usize::from(access.bank)].iter();
-        let Some((first, _)) = tables.find_map(|table| table.records.get(&key)).cloned() else {
+        let records = self.tables[usize::from(access.bank)].iter().filter_map(|table| {
+            let (record, last_time) = table.records.get(&key)?;
+            (*last_time >= table.record_horizon
+                || self.is_bound_by(operation, date, record, *last_time))
+            .then_some(record)
+        });
+        let Some(first) = records.max_by_key(|record| record.position).cloned() else {
             if let Some(reason) =
                 late_reason.or(denial).or(self.is_full(request).then_some(ReferenceTableFull))
             {
@@ -417,9 +494,12 @@ impl ReferenceModel {
             .filter(|_| date.is_none())
             .map(|own| own.header.ledger_time.min(self.time));
         let last_time = times.map(|(_, last)| last).or(credited_at).unwrap_or(0);
-        if self.get_table(request).records.get(&key).is_none_or(|own| own.1 < last_time) {
+        let table = self.get_table(request);
+        if table.records.get(&key).is_none_or(|own| own.1 < last_time) {
             let is_reserved = matches!(first.outcome, Outcome::Reserved { .. });
-            if denial.is_some() || is_reserved || self.is_full(request) {
+            let has_max_copies =
+                table.retention_horizon.is_some() && table.copy_counts.get(&key) >= Some(&128);
+            if denial.is_some() || is_reserved || has_max_copies || self.is_full(request) {
                 return Some(Outcome::Rejected(RecordNotRenewed));
             }
             let (last_time, table) = (last_time.max(self.time), self.get_table(request));

@@ -15,7 +15,7 @@ use std::sync::Arc;
 use itertools::Itertools;
 use wulan_types::{BankId, Lifetime, Micros};
 
-use self::log::RecordLog;
+use self::log::{RecordLog, find_partition_point};
 use self::page::EXTENT_LENGTH;
 pub use self::page::{
     REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, encode_reference_pages, find_index_length,
@@ -174,6 +174,40 @@ impl ReferenceTable {
                 .count();
         }
         Ok(is_below_limit(held_count))
+    }
+
+    /// Returns the lowest horizon that leaves `capacity` records before `expiry_horizon`, or zero if
+    /// there are no more. It counts whole extents, whose times need no read.
+    pub(super) fn find_capacity_horizon(&self, expiry_horizon: Micros, capacity: u32) -> Micros {
+        let stored_count = self.stored.count_extents();
+        let get_extent_time = |index: usize| match index.checked_sub(stored_count) {
+            None => self.stored.get_extent_time(index),
+            Some(index) => self.log.get_record((index + 1) * EXTENT_LENGTH - 1).last_time,
+        };
+        let extent_count = stored_count + self.log.count_records() / EXTENT_LENGTH;
+        let expired_count =
+            find_partition_point(extent_count, |index| get_extent_time(index) < expiry_horizon);
+        (expired_count.checked_sub((capacity as usize).div_ceil(EXTENT_LENGTH) + 1))
+            .map_or(0, |index| get_extent_time(index) + 1)
+    }
+
+    /// Counts the records of `key` from `horizon` on.
+    pub(super) fn count_copies(
+        &self,
+        key: ReferenceKey,
+        horizon: Micros,
+        extents: &ReferenceExtents,
+    ) -> Result<usize, ReferenceReads> {
+        let mut candidates = self.stored.list_candidates(&key, horizon);
+        // The filter names an extent once for each matching record.
+        candidates.sort_unstable();
+        candidates.dedup();
+        extents.require_extents(candidates.iter())?;
+        let rows =
+            self.hash_key(key).into_iter().flat_map(|(index, hash)| index.iterate_rows(hash));
+        let records = rows.map(|row| self.log.get_record(row as usize));
+        let records = records.chain(extents.iterate_records(&candidates));
+        Ok(records.filter(|record| record.key == key && record.last_time >= horizon).count())
     }
 
     pub(super) fn record_key_usage(&mut self, usage: KeyUsage, horizon: Micros) {

@@ -31,7 +31,7 @@ impl StoredPages {
         self.pages.len() * PAGE_EXTENTS
     }
 
-    fn get_extent_time(&self, index: usize) -> Micros {
+    pub(super) fn get_extent_time(&self, index: usize) -> Micros {
         self.pages[index / PAGE_EXTENTS].last_times[index % PAGE_EXTENTS]
     }
 

@@ -16,8 +16,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
     BankId, Batch, Block, Chunk, ConsortiumAction, Digest, Height, HeightRange, MAX_BANK_COUNT,
-    Micros, Operation, Outcome, ReplicaId, ReplicaSet, RetentionPolicy, SECOND, Threshold, decode,
-    encode, estimate_shard_record_bytes,
+    Micros, Operation, Outcome, ReplicaId, ReplicaSet, RetentionPolicy, Rules, SECOND, Threshold,
+    decode, encode, estimate_shard_record_bytes,
 };
 
 use self::segments::{SegmentPages, SegmentSummary};
@@ -159,8 +159,11 @@ impl HistoryState {
             .map_or(self.watermark, |run| run.end().saturating_add(1))
     }
 
-    /// Returns the heights that need no archive. A segment with a lost block is never sealed.
-    pub fn list_unarchivable_heights(&self) -> RangeInclusiveSet<Height> {
+    /// Returns the heights that need no archive.
+    fn list_unarchivable_heights(&self, rules: Rules) -> RangeInclusiveSet<Height> {
+        if rules.archives_partial_segments {
+            return self.list_optional_heights();
+        }
         let ends = self.excluded_ranges.iter().flat_map(|own| [own.first_height, own.last_height]);
         let segments = ends.filter_map(|height| {
             self.list_segments(height).next().map(|own| own.0).filter(|own| own.contains(&height))
@@ -347,11 +350,11 @@ impl HistoryState {
 
     /// Passes the segments that earlier blocks have made prunable. It precedes a block's header,
     /// which commits to the result.
-    pub fn raise_watermark(&mut self) {
+    pub fn raise_watermark(&mut self, rules: Rules) {
         if self.expired_height < self.watermark {
             return;
         }
-        let mut exempt_heights = self.list_unarchivable_heights();
+        let mut exempt_heights = self.list_unarchivable_heights(rules);
         if self.policy.waives_archives {
             exempt_heights.insert(0..=self.expired_height);
         }

@@ -9,6 +9,7 @@ struct Fixture {
     decision: Option<wulan_types::DecisionRecord>,
     state: HistoryState,
     height: Height,
+    rules: Rules,
 }
 
 fn create_policy(duration_s: u64, waives_archives: bool) -> RetentionPolicy {
@@ -35,6 +36,7 @@ impl Fixture {
             decision: None,
             state: HistoryState::new(member_count, policy, last_old_height),
             height: last_old_height,
+            rules: Rules::from_version(wulan_types::LATEST_RULES_VERSION),
         }
     }
 
@@ -55,7 +57,7 @@ impl Fixture {
             decision: self.decision.take().into(),
         };
         let violators = self.state.add_block(&block, Digest::default(), batches, time_step);
-        self.state.raise_watermark();
+        self.state.raise_watermark(self.rules);
         violators
     }
 
@@ -155,8 +157,21 @@ fn longer_retention_protects_segments_that_had_expired() {
 }
 
 #[test]
+fn intact_blocks_beside_excluded_ones_are_pruned_only_once_archived() {
+    let mut fixture = Fixture::new(4, create_policy(32, false), 0);
+    fixture.run_for(20);
+    fixture
+        .execute_action(ConsortiumAction::ExcludeHistory(vec![(1..=7).into()]), Outcome::Applied);
+    assert_eq!(fixture.run_for(100), 6);
+    (0..3).for_each(|member| fixture.state.set_archived_height(member, 10));
+    assert_eq!(fixture.run_for(1), 11);
+    assert_eq!(Vec::from_iter(fixture.state.list_archive_only_heights(0)), [8..=10]);
+}
+
+#[test]
 fn segment_with_an_excluded_block_needs_no_archive_but_its_age() {
     let mut fixture = Fixture::new(4, create_policy(32, false), 0);
+    fixture.rules = Rules::from_version(5);
     fixture.run_for(20);
     (0..4).for_each(|member| fixture.state.set_archived_height(member, 20));
     fixture
@@ -166,7 +181,14 @@ fn segment_with_an_excluded_block_needs_no_archive_but_its_age() {
 
 #[test]
 fn archives_must_store_what_was_pruned_without_a_waiver_or_an_exclusion() {
+    assert_archive_only_heights(5, [&[11..=12, 15..=18], &[11..=12, 15..=15, 17..=18]]);
+    assert_archive_only_heights(6, [&[11..=12, 14..=18], &[11..=12, 14..=15, 17..=18]]);
+}
+
+/// `expected` has the heights after the first exclusion and after the second.
+fn assert_archive_only_heights(version: u16, expected: [&[RangeInclusive<Height>]; 2]) {
     let mut fixture = Fixture::new(4, create_policy(8, true), 0);
+    fixture.rules = Rules::from_version(version);
     let list_heights =
         |fixture: &Fixture, member| Vec::from_iter(fixture.state.list_archive_only_heights(member));
     assert_eq!(fixture.run_for(18), 11);
@@ -178,12 +200,12 @@ fn archives_must_store_what_was_pruned_without_a_waiver_or_an_exclusion() {
     assert_eq!(fixture.run_for(20), 19);
     // A rejoin voids the attestation.
     fixture.state.set_archived_height(0, 0);
-    assert_eq!(list_heights(&fixture, 0), [11..=12, 15..=18]);
+    assert_eq!(list_heights(&fixture, 0), expected[0]);
     assert_eq!(list_heights(&fixture, 3), []);
     fixture
         .execute_action(ConsortiumAction::ExcludeHistory(vec![(16..=16).into()]), Outcome::Applied);
     fixture.run_for(20);
-    assert_eq!(list_heights(&fixture, 0), [11..=12, 15..=15, 17..=18]);
+    assert_eq!(list_heights(&fixture, 0), expected[1]);
 }
 
 #[test]

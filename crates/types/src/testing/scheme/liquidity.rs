@@ -19,7 +19,7 @@ pub(super) struct LiquidityModel {
     pub agent: Option<SettlementAgent>,
     pub appointed_keys: Vec<PublicKey>,
     orders: Vec<(Day, FundingOrder)>,
-    calendar: Option<BusinessCalendar>,
+    pub calendar: Option<BusinessCalendar>,
     pub open_day: Option<(Date, Micros)>,
     closed_dates: Vec<Date>,
     alert_rules: BTreeMap<BankId, Vec<AlertRule>>,

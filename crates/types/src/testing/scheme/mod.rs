@@ -11,8 +11,8 @@ use super::ReferenceModel;
 use crate::Rejection::{InvalidArgument, NotAuthorized, UnknownAccount};
 use crate::{
     AcceptanceRule, Access, AccountId, AgentId, AlertRule, BankAction, BankId, CompactRequest,
-    ConsortiumAction, Day, Entry, EntryPosition, Genesis, Micros, Operation, Outcome, PublicKey,
-    Rejection, SECOND,
+    ConsortiumAction, Day, Entry, EntryPosition, Genesis, Height, Micros, Operation, Outcome,
+    PublicKey, Rejection, SECOND,
 };
 
 /// The accounts, keys and references of the model that owns a [`SchemeModel`].
@@ -35,6 +35,11 @@ pub trait ModelHost {
 #[derive(Clone, Default)]
 pub struct SchemeModel {
     time: Micros,
+    /// The current day, and its first block.
+    day_start: (Day, Height),
+    /// Whether the previous block's rules would have recorded the debit caps at a close.
+    records_caps: bool,
+    opening_caps: Vec<Option<u64>>,
     pub agents: BTreeMap<AgentId, AccountId>,
     acceptance_rules: BTreeMap<BankId, AcceptanceRule>,
     /// Each open reservation's request and deadline.
@@ -161,7 +166,7 @@ impl SchemeModel {
         }
     }
 
-    /// Applies a valid action, if it concerns this model.
+    /// Applies a valid action, if it concerns this model. `references` has applied it.
     pub fn apply_consortium_action(
         &mut self,
         references: &ReferenceModel,
@@ -181,6 +186,9 @@ impl SchemeModel {
             }
             ConsortiumAction::SetCalendar(calendar) => {
                 self.liquidity.set_calendar(references, calendar.clone(), self.time)
+            }
+            ConsortiumAction::SetTimeZone(_) if references.rules.moves_close_with_zone => {
+                self.liquidity.set_calendar(references, self.liquidity.calendar.clone(), self.time)
             }
             _ => {}
         }

@@ -76,6 +76,14 @@ impl SchemeModel {
         time: Micros,
     ) -> Vec<Entry> {
         self.time = time;
+        if self.day_start.0 != host.get_day() {
+            self.day_start = (host.get_day(), height);
+            let bank_count =
+                if self.records_caps { host.get_references().count_banks() } else { 0 };
+            self.opening_caps =
+                BankId::list_first(bank_count).map(|bank| host.get_position(bank).1).collect();
+        }
+        self.records_caps = host.get_references().rules.checks_cap_after_close;
         let overdue = self.deadlines.iter().take_while(|(deadline, _)| *deadline < time);
         let overdue = Vec::from_iter(overdue.take(MAX_TIMEOUTS_PER_BLOCK).map(|own| own.1));
         let resolve = |(index, reservation)| {
@@ -139,11 +147,18 @@ impl SchemeModel {
         let (held_amount, count) = self.get_bank_hold(from.bank);
         self.bank_holds.insert(from.bank, (held_amount - amount, count - 1));
         let (_, has_expired) = host.get_references().find_expiry(from.bank, &request.operation);
+        let (net_position, cap) = host.get_position(from.bank);
+        let caps = [cap, self.opening_caps.get(usize::from(from.bank)).copied().unwrap_or(cap)];
+        let exceeds_cap = |cap: u64| net_position + i128::from(cap) < amount.into();
+        let exceeds_new_cap = self.records_caps
+            && reservation.height < self.day_start.1
+            && caps.into_iter().all(|cap| cap.is_some_and(exceeds_cap));
         let rejection = find_rejection([
             (self.time > deadline || has_expired, TimedOut),
             (reason.is_some(), Declined),
             (host.is_frozen(from) || host.is_frozen(to), Cancelled),
             (host.is_suspended(from.bank) || host.is_suspended(to.bank), Cancelled),
+            (exceeds_new_cap, Cancelled),
         ]);
         for (account, sign) in [(from, -1), (to, 1)].into_iter().filter(|_| rejection.is_none()) {
             host.change_balance(account, sign * i128::from(amount));

@@ -1,0 +1,171 @@
+//! An expired instant record goes on binding its reference.
+
+use wulan_ledger::RecordStatus;
+use wulan_types::Outcome::{AlreadySettled, Applied, Rejected, Settled};
+use wulan_types::Rejection::*;
+use wulan_types::*;
+
+use crate::fixture::*;
+use crate::lifetimes::{INSTANT_LIFETIME, REPEAT, create_dated, create_instant};
+use crate::reservations::{create_fixture, reserve_payment};
+
+const HOUR: Micros = 3_600 * SECOND;
+/// 09:00 on day 1.
+const MORNING: Micros = DAY + 9 * HOUR;
+
+fn get_retention(fixture: &Fixture) -> Micros {
+    fixture.ledger.get_reference_usage(BankId(0), Lifetime::Instant).retention_us
+}
+
+#[test]
+fn a_uetr_settles_once_whatever_its_date_and_instrument() {
+    let repeats = [
+        (MORNING + HOUR, create_instant(UETR, MORNING + HOUR)),
+        (MORNING + 7 * DAY, create_instant(UETR, MORNING + 7 * DAY)),
+        (MORNING + HOUR, create_payment(1, UETR, PaymentTerms::default())),
+        (MORNING + 3 * DAY, create_dated(1, UETR, 4)),
+        // The last moment at which a standard payment of the same day is accepted.
+        (9 * DAY - 1, create_dated(1, UETR, 1)),
+    ];
+    for (time, repeat) in repeats {
+        for (version, expected) in [(5, Settled), (6, REPEAT)] {
+            let mut fixture = Fixture::with_rules_version(Some(version));
+            assert_eq!(fixture.run_at(MORNING, &create_instant(UETR, MORNING)), Settled);
+            fixture.time = time - 1;
+            fixture.commit_requests(&[]);
+            fixture.restart_ledger();
+            assert_eq!(fixture.count_records(), [0, 0]);
+            assert_eq!(fixture.run_at(time, &repeat), expected, "version {version} at {time}");
+        }
+    }
+}
+
+#[test]
+fn a_final_rejection_and_other_content_keep_their_results() {
+    let create_final = |amount, time| {
+        let date = Some(PaymentDate::AcceptedAt(time));
+        create_payment(amount, UETR, PaymentTerms { date, ..FINAL_TERMS })
+    };
+    let (mut fixture, amount) = (Fixture::new(), testing::TestCluster::BALANCE + 1);
+    assert_eq!(fixture.run_at(DAY, &create_final(amount, DAY)), Rejected(InsufficientFunds));
+    assert_eq!(fixture.run_transfer((0, 1), (0, 0), 1), Settled);
+    assert_eq!(
+        fixture.run_at(2 * DAY, &create_final(amount, 2 * DAY)),
+        Rejected(InsufficientFunds)
+    );
+    assert_eq!(fixture.run_at(3 * DAY, &create_final(1, 3 * DAY)), Rejected(ReferenceConflict));
+}
+
+#[test]
+fn another_reference_is_bound_only_on_its_day() {
+    // In this zone, day 2 begins at 14:00 UTC on day 1.
+    let midnight = DAY + 14 * HOUR;
+    let repeats = [
+        (midnight - 1, create_instant("A", midnight - 1), true),
+        (midnight - 1, create_payment(1, "A", PaymentTerms::default()), true),
+        (midnight + 6 * DAY, create_dated(1, "A", 1), true),
+        (midnight, create_instant("A", midnight), false),
+        (midnight, create_payment(1, "A", PaymentTerms::default()), false),
+        (midnight, create_dated(1, "A", 2), false),
+    ];
+    for (time, repeat, is_bound) in repeats {
+        let mut fixture = Fixture::new();
+        let zone = ConsortiumAction::SetTimeZone("AEST-10".parse().unwrap());
+        assert_eq!(fixture.run_consortium_action(zone), Applied);
+        assert_eq!(fixture.run_at(MORNING, &create_instant("A", MORNING)), Settled);
+        let expected = if is_bound { AlreadySettled { height: 2, index: 0 } } else { Settled };
+        assert_eq!(fixture.run_at(time, &repeat), expected, "{repeat:?}");
+    }
+}
+
+#[test]
+fn a_status_shows_a_retained_record() {
+    let mut fixture = Fixture::new();
+    assert_eq!(fixture.run_at(DAY, &create_instant(UETR, DAY)), Settled);
+    fixture.time = 2 * DAY;
+    fixture.commit_requests(&[]);
+    let settled = PaymentStatus::Settled(EntryPosition { height: 1, index: 0 });
+    for (payment, expected) in [
+        (create_payment(1, UETR, PaymentTerms::default()), settled),
+        (create_dated(1, UETR, 1), PaymentStatus::NeedsRenewal),
+        (create_instant(UETR, 2 * DAY), PaymentStatus::NeedsRenewal),
+    ] {
+        let subject = StatusSubject::from_operation(&payment).unwrap();
+        let lookup = fixture.ledger.look_up_status(ACCESS, subject, 2 * DAY).unwrap();
+        assert_eq!(lookup.find_status(&Default::default()), Ok(RecordStatus::Known(expected)));
+    }
+}
+
+#[test]
+fn a_timeout_after_the_expiry_is_recorded() {
+    let mut fixture = create_fixture();
+    fixture.time = DAY + INSTANT_LIFETIME - SECOND;
+    reserve_payment(&mut fixture, &create_instant(UETR, DAY));
+    fixture.time += HOUR;
+    assert_eq!(fixture.commit_requests(&[]).entries[0].outcome, Rejected(TimedOut));
+    assert_eq!(fixture.run_at(2 * DAY, &create_instant(UETR, 2 * DAY)), Rejected(TimedOut));
+}
+
+#[test]
+fn retention_begins_at_the_activation_and_ends_with_the_standard_lifetime() {
+    let mut fixture = Fixture::with_rules_version(Some(5));
+    for (reference, time) in [("A", DAY), (UETR, DAY + HOUR)] {
+        assert_eq!(fixture.run_at(time, &create_instant(reference, time)), Settled);
+    }
+    assert_eq!(get_retention(&fixture), INSTANT_LIFETIME);
+    fixture.ledger.set_rules(Rules::from_version(6));
+    assert_eq!(fixture.run_at(DAY + 2 * HOUR, &create_dated(1, "A", 1)), Settled);
+    assert_eq!(get_retention(&fixture), HOUR + INSTANT_LIFETIME);
+    let expires_at = 9 * DAY + 3 * HOUR;
+    for (time, is_retained) in [(expires_at, true), (expires_at + 1, false)] {
+        fixture.time = time;
+        fixture.commit_requests(&[]);
+        let status = look_up_reference(&fixture.ledger, UETR).find_status(&Default::default());
+        assert_eq!(status != Ok(RecordStatus::Known(PaymentStatus::Unused)), is_retained);
+        assert_eq!(get_retention(&fixture), 8 * DAY + 2 * HOUR);
+    }
+}
+
+/// Settles 200 instant payments, one a second, in a bank with a standard capacity of 64.
+fn create_overflowing_fixture() -> Fixture {
+    let mut fixture = Fixture::with_reference_limits(7 * DAY, 64);
+    fixture.ledger.set_rules(Rules::from_version(6));
+    for number in 0..200 {
+        let time = DAY + number * SECOND;
+        assert_eq!(fixture.run_at(time, &create_instant(&number.to_string(), time)), Settled);
+    }
+    fixture
+}
+
+#[test]
+fn the_oldest_records_beyond_the_standard_capacity_are_dropped() {
+    let (mut fixture, time) = (create_overflowing_fixture(), DAY + HOUR);
+    let expected = AlreadySettled { height: 129, index: 0 };
+    assert_eq!(fixture.run_at(time, &create_instant("128", time)), expected);
+    assert_eq!(get_retention(&fixture), HOUR - 127 * SECOND - 1);
+    // They take none of that capacity.
+    assert_eq!(fixture.run_at(time + 1, &create_dated(1, "new", 1)), Settled);
+}
+
+/// What remains of B810.
+#[test]
+#[should_panic(expected = "the payment has settled twice")]
+fn a_payment_settles_once_although_the_standard_capacity_is_exceeded() {
+    let outcome = create_overflowing_fixture().run_at(DAY + HOUR, &create_dated(1, "127", 1));
+    assert_ne!(outcome, Settled, "the payment has settled twice");
+}
+
+#[test]
+fn one_reference_has_a_bounded_number_of_retained_copies() {
+    let mut fixture = Fixture::new();
+    for number in 0..140 {
+        let time = DAY + number * 60 * SECOND;
+        let expected = match number {
+            0 => Settled,
+            1..128 => REPEAT,
+            _ => Rejected(RecordNotRenewed),
+        };
+        assert_eq!(fixture.run_at(time, &create_instant(UETR, time)), expected);
+    }
+    assert_eq!(fixture.run_at(2 * DAY, &create_dated(1, UETR, 1)), REPEAT);
+}

@@ -1,0 +1,18 @@
+# Rules version 6
+
+Banks install 0.6.0 one at a time, so a fix that changes a block's result waits for an activation. All such fixes share one version, and each has a flag in `Rules`.
+
+| Flag | Bug | New replicated state |
+|---|---|---|
+| `retains_instant_records` | [B810](bugs/b810-uetr-settles-again.md) | One horizon for each bank |
+| `checks_cap_after_close` | [B825](bugs/b825-reservation-exceeds-cap.md) | Each bank's cap at the latest close |
+| `consumes_repeated_approvals` | [B865](bugs/b865-approval-undoes-revocation.md) | None |
+| `moves_close_with_zone` | [B847](bugs/b847-close-in-wrong-zone.md) | None |
+| `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
+| `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
+
+The new state has snapshot items of its own, which only a block of version 6 creates. So a snapshot of version 5 keeps its bytes, the disk format keeps its number,
+and 0.5.0 never meets such an item: a snapshot begins with its rules version.
+
+Both test models take the flags. The ledger's property test runs a quarter of its histories under version 5, and activates version 6 in the middle of another quarter.
+Each test of a fix also runs version 5 and expects the released result, which shows that it fails without the fix.
