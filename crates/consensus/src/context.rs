@@ -177,9 +177,10 @@ impl Context {
     /// Returns whether this replica may vote now for the fresh `cut` in `slot`. Its timestamp may be
     /// as old as a timeout that backs off, so that slow links cannot prevent every vote.
     pub fn permits_cut(&self, host: &dyn Host, slot: Slot, cut: &Cut) -> bool {
-        let Some(time) = host.get_cluster_time() else { return false };
+        let Some(times) = host.get_cluster_times() else { return false };
         let max_age = MAX_TIMESTAMP_LEAD + self.timeouts.get_censorship_timeout();
-        let timestamps = time.saturating_sub(max_age)..=time.saturating_add(MAX_TIMESTAMP_LEAD);
+        let timestamps =
+            times.start().saturating_sub(max_age)..=times.end().saturating_add(MAX_TIMESTAMP_LEAD);
         timestamps.contains(&cut.timestamp) && host.permits_cut(slot, cut)
     }
 

@@ -105,16 +105,15 @@ impl Peers {
         }
     }
 
-    /// Returns the median `clock_offset_us` of all members. A silent one counts as the
-    /// slowest, so only a majority of fast clocks can raise it.
-    pub fn get_median_clock_offset(&self, own_id: ReplicaId, own_offset_us: i64) -> Option<i64> {
+    /// Returns the `clock_offset_us` of each member, or `None` for a silent one.
+    pub fn list_clock_offsets(&self, own_id: ReplicaId, own_offset_us: i64) -> Vec<Option<i64>> {
         let mut offsets: Vec<_> = self
             .peers
             .iter()
             .map(|peer| peer.clock_offset_us.filter(|_| peer.is_progress_current))
             .collect();
         offsets[usize::from(own_id)] = Some(own_offset_us);
-        *offsets.select_nth_unstable((self.peers.len() - 1) / 2).1
+        offsets
     }
 
     /// Returns the highest `commit_duration_us` that f + 1 members claim, of which one is correct.

@@ -70,8 +70,8 @@ impl Host for TestHost {
         self.now
     }
 
-    fn get_cluster_time(&self) -> Option<Micros> {
-        Some(0)
+    fn get_cluster_times(&self) -> Option<std::ops::RangeInclusive<Micros>> {
+        Some(0..=0)
     }
 
     fn get_environment(&self) -> &Environment {

@@ -261,3 +261,28 @@ fn block_that_commits_after_a_stall_has_a_current_time() {
     let header = &blocks.find(|block| block.header.height > height).unwrap().header;
     assert!(header.ledger_time + 2 * SECOND > time, "the receipt is dated before the stall");
 }
+
+/// Returns the view changes of a run with permitted clocks, in which member 3 hears only the leader.
+fn count_view_changes_with_skewed_clocks(rules_version: u16) -> u64 {
+    let mut plan = create_phased_plan(4, &[(10 * SECOND, 50.0)]);
+    plan.parameters.rules_version = Some(rules_version);
+    for (replica, offset_us) in (0..).zip([900_000, 900_000, -900_000, 900_000]) {
+        add_disruption(&mut plan, 0..NEVER, DisruptionKind::ClockSkew { replica, offset_us });
+    }
+    for (senders, receivers) in [(&[3][..], &[1, 2][..]), (&[1, 2], &[3])] {
+        add_disruption(
+            &mut plan,
+            SECOND..10 * SECOND,
+            create_partition(senders, receivers, Traffic::All),
+        );
+    }
+    let outcome = run_plan(&plan, false);
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    outcome.statuses[0].view_change_count
+}
+
+#[test]
+fn permitted_clocks_and_one_faulty_member_fail_no_leader() {
+    assert!(count_view_changes_with_skewed_clocks(5) > 0);
+    assert_eq!(count_view_changes_with_skewed_clocks(6), 0);
+}

@@ -1,5 +1,7 @@
 //! What a protocol instance sees of its replica, including the pacing of proposals.
 
+use std::ops::RangeInclusive;
+
 use std::collections::BTreeSet;
 
 use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput, TipRequirement};
@@ -11,6 +13,7 @@ use wulan_types::{
 
 use crate::Hooks;
 use crate::context::Context;
+use crate::member_clocks::select_clock_range;
 
 /// The successors that a chained protocol needs to commit a block.
 const CHAIN_LENGTH: u32 = 2;
@@ -110,7 +113,8 @@ impl InstanceHost<'_> {
     }
 
     fn create_timestamp(&self) -> Micros {
-        self.get_cluster_time().unwrap_or(self.context.get_unix_time())
+        let times = self.get_cluster_times();
+        times.map_or(self.context.get_unix_time(), |times| times.start().midpoint(*times.end()))
     }
 
     fn is_censoring(&self, cut: &Cut) -> bool {
@@ -132,10 +136,12 @@ impl Host for InstanceHost<'_> {
         self.context.now
     }
 
-    fn get_cluster_time(&self) -> Option<Micros> {
+    fn get_cluster_times(&self) -> Option<RangeInclusive<Micros>> {
         let Context { now, keyring, environment, peers, .. } = self.context;
-        let offset_us = peers.get_median_clock_offset(keyring.own_id, environment.clock_offset_us);
-        offset_us.map(|offset_us| now.saturating_add_signed(offset_us))
+        let offsets = peers.list_clock_offsets(keyring.own_id, environment.clock_offset_us);
+        let rules = wulan_types::Rules::from_version(self.configuration.rules_version);
+        let (slowest, fastest) = select_clock_range(offsets, rules)?.into_inner();
+        Some(now.saturating_add_signed(slowest)..=now.saturating_add_signed(fastest))
     }
 
     fn get_environment(&self) -> &Environment {

@@ -1,0 +1,78 @@
+//! The time that the members' clocks attest to, as one replica hears them.
+
+use std::ops::RangeInclusive;
+
+use wulan_types::{MILLISECOND, Rules, Threshold};
+
+/// Two permitted clocks differ by up to 2 s, and a measured offset includes the link's delay.
+const MAX_CLOCK_SPREAD: u64 = 2_250 * MILLISECOND;
+
+/// Returns the offsets between which a cut's timestamp is current, unless most members are silent.
+/// `offsets` has one for each member, and `None` for a silent one.
+///
+/// The range has the median, which only a majority of fast clocks can raise. A faulty member can choose
+/// that median for each receiver, among correct clocks. But the range from the (f + 1)-th slowest to the
+/// (f + 1)-th fastest always has the median of the correct ones, and is at most 2 s long. So its midpoint
+/// at a proposer is within 1 s of the range at every voter.
+pub(crate) fn select_clock_range(
+    mut offsets: Vec<Option<i64>>,
+    rules: Rules,
+) -> Option<RangeInclusive<i64>> {
+    offsets.sort_unstable();
+    let median = offsets[(offsets.len() - 1) / 2]?;
+    if !rules.tolerates_clock_spread {
+        return Some(median..=median);
+    }
+    let index = Threshold::ClockBound.get_size(offsets.len()) - 1;
+    let heard_offsets = offsets.iter().flatten().copied();
+    let [slowest, fastest] = [heard_offsets.clone().nth(index), heard_offsets.rev().nth(index)]
+        .map(|bound| {
+            bound.filter(|own| own.abs_diff(median) <= MAX_CLOCK_SPREAD).unwrap_or(median)
+        });
+    Some(slowest.min(median)..=fastest.max(median))
+}
+
+#[cfg(test)]
+mod tests {
+    use itertools::Itertools;
+
+    use super::*;
+
+    const SECOND: i64 = wulan_types::SECOND as i64;
+    const HOUR: i64 = 3_600 * SECOND;
+
+    /// Returns how far a proposer's timestamp can be outside a voter's range, with permitted clocks.
+    fn find_max_distance(fault_count: usize, version: u16) -> i64 {
+        let lies = [None, Some(-HOUR), Some(-SECOND), Some(0), Some(SECOND), Some(HOUR)];
+        let clocks = [-SECOND, -SECOND / 2, 0, SECOND].map(Some).into_iter();
+        let find_distance = |correct: Vec<_>| {
+            let claims = lies.into_iter().combinations_with_replacement(fault_count);
+            let ranges = claims.map(|claims| {
+                select_clock_range([&correct[..], &claims].concat(), Rules::from_version(version))
+                    .unwrap()
+            });
+            let distances = ranges.clone().cartesian_product(ranges).map(|(proposer, voter)| {
+                let timestamp = proposer.start().midpoint(*proposer.end());
+                (voter.start() - timestamp).max(timestamp - voter.end())
+            });
+            distances.max().unwrap()
+        };
+        clocks.combinations_with_replacement(2 * fault_count + 1).map(find_distance).max().unwrap()
+    }
+
+    #[test]
+    fn every_voter_accepts_a_correct_proposer_whatever_faulty_members_claim() {
+        for fault_count in 1..=3 {
+            let distances = [5, 6].map(|version| find_max_distance(fault_count, version));
+            assert_eq!(distances, [2 * SECOND, SECOND]);
+        }
+    }
+
+    #[test]
+    fn a_minority_of_wrong_clocks_does_not_extend_the_range() {
+        for error in [-HOUR, -3 * SECOND, 3 * SECOND, HOUR] {
+            let offsets = [vec![Some(0); 16], vec![Some(error); 15]].concat();
+            assert_eq!(select_clock_range(offsets, Rules::from_version(6)), Some(0..=0));
+        }
+    }
+}
