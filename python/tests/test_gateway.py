@@ -269,7 +269,7 @@ def test_an_enquiry_answers_both_banks_and_pays_nothing(hubs):
 def test_a_recall_is_declined_and_then_followed_by_a_return(network, hubs):
     hubs[0].post_message(format_pacs_008((190, "5")))
     reason = "<CxlRsnInf><Rsn><Cd>DUPL</Cd></Rsn></CxlRsnInf>"
-    assert hubs[0].read_statuses(format_followup(RECALL, 191)) == ["RJCT NOOR"]
+    assert hubs[0].read_statuses(format_followup(RECALL, 191)) == ["PDNG NOOR"]
     for _ in range(2):
         assert hubs[0].read_statuses(format_followup(RECALL, 190, reason)) == ["ACTC"]
     recall = hubs[1].find_event("recall", create_uetr(190))
@@ -279,7 +279,7 @@ def test_a_recall_is_declined_and_then_followed_by_a_return(network, hubs):
     credit = network.read_credit("0-5")
     for message, expected in [
         (format_pacs_004("R190", 190, "3"), "ACSC"),
-        (format_pacs_004("R191", 191, "1"), "RJCT NOOR"),
+        (format_pacs_004("R191", 191, "1"), "PDNG NOOR"),
         (format_pacs_004("R192", 190, "3"), "RJCT AM09"),
         (format_pacs_004("", 190, "2").replace("<RtrId></RtrId>", ""), "ACSC"),
     ] * 2:

@@ -254,8 +254,8 @@ def test_a_key_reads_no_rejection_of_another_account(network, pay_text, tmp_path
     (tmp_path / "copy.xml").write_text(text)
     arguments = ["--file", tmp_path / "copy.xml", "--account-map", tmp_path / "map.csv"]
     arguments += ["--tag-key", network.key_path.with_name("tag.key")]
-    plan = network.run_command("transfer", *arguments, "--dry-run", key_path=key_path, exit_code=3)
-    assert plan["payments"][0]["code"] == "reference_conflict"
+    plan = network.run_command("transfer", *arguments, "--dry-run", key_path=key_path, exit_code=5)
+    assert plan["payments"][0]["code"] == "content_not_comparable"
 
 
 def test_a_rejection_outlasts_other_messages_at_its_path(pay_text, tmp_path):

@@ -12,14 +12,14 @@ use wulan_types::{
     Receipt, Reference, Refusal, ReservationAnswer, ReturnReason, StatusSubject,
 };
 
-use super::MessageService;
+use super::MessageRun;
 
 /// It is not `RJCT`, because a copy of the payment may still be on its way.
 fn create_absent_status(message: &str) -> TransactionStatus {
     TransactionStatus::from_fault(StatusCode::Pending, Fault::new(UNKNOWN_ORIGINAL, message))
 }
 
-impl MessageService {
+impl MessageRun {
     pub(super) async fn run_followup(&self, followup: Followup) -> Result<TransactionStatus> {
         match followup {
             Followup::DebitStatus(reference) => self.read_debit_status(reference).await,
@@ -30,8 +30,7 @@ impl MessageService {
     }
 
     async fn read_debit_status(&self, reference: Reference) -> Result<TransactionStatus> {
-        let (_permit, ledger) =
-            (self.search_permits.acquire().await?, self.terminal.select_ledger());
+        let ledger = &self.ledger;
         let status =
             ledger.read_statuses([StatusSubject::Reference(reference)].into_iter(), 0).await?[0];
         let entry = match status {
@@ -66,13 +65,14 @@ impl MessageService {
             AnsweredCredit::Name(name) => return self.find_credit(name).await,
             AnsweredCredit::Position(position, reference) => (*position, reference),
         };
-        let _permit = self.search_permits.acquire().await?;
         let is_match = |entry: &Entry| {
             entry.operation.get_transfer().is_some_and(|(from, to, _)| {
-                to.bank == self.terminal.get_bank() && entry.is_credit_with(from.bank, reference)
+                to.bank == self.service.terminal.get_bank()
+                    && entry.is_credit_with(from.bank, reference)
             })
         };
         match self
+            .service
             .terminal
             .select_ledger()
             .client
@@ -92,7 +92,7 @@ impl MessageService {
         credit: &AnsweredCredit,
         decline_reason: Option<ReturnReason>,
     ) -> Result<TransactionStatus> {
-        let reservation = match self.reservations.find_reservation(credit) {
+        let reservation = match self.service.reservations.find_reservation(credit) {
             Some(reservation) => reservation,
             None => {
                 let Some(receipt) = self.find_answered_credit(credit).await? else {
@@ -110,7 +110,7 @@ impl MessageService {
             }
         };
         let receipt =
-            self.answers.send_answer(ReservationAnswer { reservation, decline_reason }).await?;
+            self.ledger.send_answer(ReservationAnswer { reservation, decline_reason }).await?;
         Ok(TransactionStatus::from_entry(&receipt.proof.entry, receipt.get_position()))
     }
 
@@ -128,8 +128,8 @@ impl MessageService {
             let route = original.map(|(payer, payee, amount)| (payee, payer, amount));
             return Ok(route.or(stated).ok_or("neither the original nor the agents are known"));
         }
-        let _permit = self.search_permits.acquire().await?;
         let lookup = self
+            .service
             .terminal
             .select_ledger()
             .client
@@ -153,7 +153,7 @@ impl MessageService {
             Ok(route) => route,
             Err(cause) => {
                 return Ok(TransactionStatus::from_fault(
-                    StatusCode::Rejected,
+                    StatusCode::Pending,
                     Fault::new(UNKNOWN_ORIGINAL, cause),
                 ));
             }
@@ -163,7 +163,7 @@ impl MessageService {
         let operation =
             Operation::create_recall(kind, from, to, amount, reference, document.as_bytes())
                 .with_terms(terms);
-        let ledger = self.terminal.select_ledger();
+        let ledger = self.service.terminal.select_ledger();
         Ok(match ledger.submit_request(ledger.sign_request(operation, document).await?).await {
             Answer::Settled { .. } => {
                 TransactionStatus { code: StatusCode::Delivered, reason: None, position: None }

@@ -3,92 +3,91 @@
 use anyhow::Result;
 use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
-use wulan_payment_file::iso20022::{CreditName, ReturnInstruction, StatusCode, TransactionStatus};
-use wulan_payment_file::{Code, Row, RowStatus, find_recorded_result, pay_transaction};
+use wulan_payment_file::iso20022::{
+    CreditName, InvalidTransaction, ReturnInstruction, StatusCode, TransactionStatus,
+};
+use wulan_payment_file::{Code, Row, RowResult, RowStatus, find_recorded_result, pay_transaction};
 use wulan_types::{Outcome, Receipt, Refusal, Rejection};
 
-use super::{MessageService, create_pending_status};
+use super::run::Attempt;
+use super::{MessageRun, create_pending_status};
 
-impl MessageService {
+impl MessageRun {
     pub(super) async fn pay_row(&self, row: &Row) -> Result<TransactionStatus> {
-        Ok(TransactionStatus::from_result(
-            &pay_transaction(self.terminal.select_ledger(), row).await?,
-        ))
+        Ok(TransactionStatus::from_result(&pay_transaction(&self.ledger, row).await?))
     }
 
-    /// Returns `fault`, unless the ledger has another result for the reference.
-    pub(super) async fn record_rejection(
-        &self,
-        row: &Row,
-        fault: Fault,
-    ) -> Result<TransactionStatus> {
-        let result = pay_transaction(self.terminal.select_ledger(), row).await?;
-        let is_own_rejection = result.status == RowStatus::Rejected
-            && matches!(
-                result.code,
-                Some(Code::Rejection(Rejection::SameAccount | Rejection::UnknownAccount))
-            );
-        Ok(match is_own_rejection {
-            true => TransactionStatus::from_fault(StatusCode::Rejected, fault),
-            false => TransactionStatus::from_result(&result),
-        })
+    async fn find_recorded_result(&self, rows: &[Row]) -> Result<Option<RowResult>> {
+        let height = self.ledger.read_current_height().await?;
+        Ok(find_recorded_result(&self.ledger, rows, height).await?)
     }
 
-    /// Returns `fault`, unless that would hide a payment under the same reference.
-    pub(super) async fn reject_malformed(
+    /// Returns the transaction's fault, unless the ledger has another result for one of its references.
+    pub(super) async fn reject_payment(
         &self,
-        row: &Row,
-        fault: Fault,
+        InvalidTransaction { fault, rows, needs_record }: InvalidTransaction,
     ) -> Result<TransactionStatus> {
-        Ok(match find_recorded_result(self.terminal.select_ledger(), row).await? {
-            Some(result) => TransactionStatus::from_result(&result),
-            None => TransactionStatus::from_fault(StatusCode::Rejected, fault),
-        })
+        // A request shows the record of its own reference only.
+        if rows.len() > usize::from(needs_record)
+            && let Some(result) = self.find_recorded_result(&rows).await?
+            && (result.status != RowStatus::Rejected || result.is_conflict())
+        {
+            return Ok(TransactionStatus::from_result(&result));
+        }
+        for row in rows.iter().filter(|_| needs_record) {
+            let result = pay_transaction(&self.ledger, row).await?;
+            let is_own_rejection = result.status == RowStatus::Rejected
+                && result.code == Some(Code::Rejection(Rejection::SameAccount));
+            if !is_own_rejection {
+                return Ok(TransactionStatus::from_result(&result));
+            }
+        }
+        Ok(TransactionStatus::from_fault(StatusCode::Rejected, fault))
     }
 
     pub(super) async fn find_credit(&self, name: &CreditName) -> Result<Option<Box<Receipt>>> {
-        let _permit = self.search_permits.acquire().await?;
+        let client = &self.ledger.select_ledger().client;
         Ok(self
-            .terminal
-            .select_ledger()
-            .client
-            .find_credit(name.payer_bank, name.reference.clone())
+            .ledger
+            .run_search(client.find_credit(name.payer_bank, name.reference.clone()))
             .await?)
     }
 
-    pub(super) async fn pay_return(
-        &self,
-        instruction: &ReturnInstruction,
-    ) -> Result<TransactionStatus> {
-        let ledger = self.terminal.select_ledger();
+    pub(super) async fn pay_return(&self, instruction: &ReturnInstruction) -> Result<Attempt> {
+        let ledger = self.ledger.select_ledger();
         let credit = match instruction.locate_credit() {
             Err(name) => self.find_credit(&name).await?,
             Ok(position) => {
-                let _permit = self.search_permits.acquire().await?;
-                match ledger.client.fetch_receipt(position).await {
+                match self.ledger.run_search(ledger.client.fetch_receipt(position)).await {
                     Err(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => None,
                     result => Some(result?.into()),
                 }
             }
         };
-        let error = match credit {
-            Some(credit) if matches!(credit.proof.entry.outcome, Outcome::Reserved { .. }) => {
-                return Ok(create_pending_status(
-                    "the original is still reserved; decline it with a pacs.002",
-                ));
-            }
-            Some(credit) => {
-                match instruction.create_row(&credit, &ledger.cluster.get_committee()) {
-                    Ok(row) => return self.pay_row(&row).await,
-                    Err(error) => error.context(format!("the credit at {}", credit.get_position())),
-                }
-            }
-            None => anyhow::anyhow!("the retained history has no such credit to this bank"),
+        let rows = vec![instruction.create_unpayable_row()];
+        let Some(credit) = credit else {
+            let fault = Fault::new(
+                UNKNOWN_ORIGINAL,
+                "the retained history has no such credit to this bank",
+            );
+            return Ok(Ok(match self.find_recorded_result(&rows).await? {
+                // The other payment's record may have expired, which frees the reference.
+                Some(result) if !result.is_conflict() => TransactionStatus::from_result(&result),
+                _ => TransactionStatus::from_fault(StatusCode::Pending, fault),
+            }));
         };
-        self.record_rejection(
-            &instruction.create_unpayable_row(),
-            Fault::from_error(&error, UNKNOWN_ORIGINAL),
-        )
-        .await
+        if matches!(credit.proof.entry.outcome, Outcome::Reserved { .. }) {
+            return Ok(Ok(create_pending_status(
+                "the original is still reserved; decline it with a pacs.002",
+            )));
+        }
+        match instruction.create_row(&credit, &ledger.cluster.get_committee()) {
+            Ok(row) => self.pay_row(&row).await.map(Ok),
+            Err(error) => {
+                let error = error.context(format!("the credit at {}", credit.get_position()));
+                let fault = Fault::from_error(&error, UNKNOWN_ORIGINAL);
+                Ok(Err(InvalidTransaction { fault, rows, needs_record: true }))
+            }
+        }
     }
 }

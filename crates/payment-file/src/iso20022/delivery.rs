@@ -11,9 +11,10 @@ use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{TransactionIds, parse_reference, read_ids};
+use super::references::{TransactionIds, check_spelling, list_possible_references, read_ids};
 use super::returns::ReturnInstruction;
 use super::status_report::{ReportedMessage, TransactionStatus};
+use super::terms::{find_stated_date, has_zone_fault};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageRules, transfers};
 use crate::list::{Row, check_row};
@@ -26,11 +27,16 @@ pub enum Instruction {
     Pay(Row),
     Return(Box<ReturnInstruction>),
     Followup(Box<Followup>),
-    /// The transaction is malformed, but a well-formed copy may have the row's reference.
-    Reject(Option<Row>, Fault),
-    /// Another copy may have been valid, or may be later, so only the ledger can reject it. The row
-    /// is a [`Row::create_unpayable`].
-    RecordRejection(Row, Fault),
+    /// The transaction is invalid, but a copy may have settled.
+    Reject(InvalidTransaction),
+}
+
+pub struct InvalidTransaction {
+    pub fault: Fault,
+    /// A [`Row::create_unpayable`] for each reference that a copy can have.
+    pub rows: Vec<Row>,
+    /// Whether the same transaction may be valid later or elsewhere, so that only the ledger can reject it.
+    pub needs_record: bool,
 }
 
 /// What the answer to a message repeats of it.
@@ -80,7 +86,8 @@ fn check_count(count: usize) -> Result<()> {
 }
 
 fn create_rejection(error: &anyhow::Error) -> Instruction {
-    Instruction::Reject(None, Fault::from_error(error, INVALID_FORMAT))
+    let fault = Fault::from_error(error, INVALID_FORMAT);
+    Instruction::Reject(InvalidTransaction { fault, rows: Vec::new(), needs_record: false })
 }
 
 impl DeliveryReader<'_> {
@@ -94,10 +101,7 @@ impl DeliveryReader<'_> {
         self.read_payments(reader).or_else(|error| {
             // Reading on finds any later error in the XML.
             let reader = MessageReader::new(Cursor::new(bytes))?;
-            let mut header = read_each_record(reader, |_, _| {
-                Ok(Instruction::Reject(None, Fault::new(INVALID_FORMAT, "")))
-            })?
-            .header;
+            let mut header = read_each_record(reader, |_, _| bail!("it is not read"))?.header;
             (header.fault, header.ids) =
                 (Some(Fault::from_error(&error, INVALID_FORMAT)), Vec::new());
             Ok(Delivery { header, instructions: Vec::new() })
@@ -128,19 +132,11 @@ impl DeliveryReader<'_> {
         let identity = read_transactions(reader, self.rules, |[header, record], transaction| {
             check_count(ids.len())?;
             ids.push(read_ids(kind, record));
-            instructions.push(match transaction {
-                Ok(transaction) => self.create_instruction(transaction),
-                Err(error) => {
-                    let terms = PaymentTerms {
-                        content_tag: Some(compute_content_tag(header, record)),
-                        ..PaymentTerms::default()
-                    };
-                    let row = parse_reference(kind, header, record)
-                        .ok()
-                        .map(|own| Row::create_unpayable(self.bank, own, terms));
-                    Instruction::Reject(row, Fault::from_error(&error, INVALID_FORMAT))
-                }
-            });
+            let instruction = transaction.and_then(|own| self.resolve_transaction(&own));
+            instructions.push(
+                instruction
+                    .unwrap_or_else(|error| self.reject_payment(kind, [header, record], &error)),
+            );
             Ok(())
         })?;
         let (id, definition, digest) = (identity.id, identity.definition, identity.digest);
@@ -150,24 +146,31 @@ impl DeliveryReader<'_> {
         })
     }
 
-    fn create_instruction(self, transaction: Transaction) -> Instruction {
-        match self
-            .resolve_transaction(&transaction)
-            .map_err(|error| Fault::from_error(&error, INVALID_FORMAT))
-        {
-            Ok(instruction) => instruction,
-            Err(fault) => {
-                let row =
-                    Row::create_unpayable(self.bank, transaction.reference, transaction.terms);
-                match fault.depends_on_state() {
-                    true => Instruction::RecordRejection(row, fault),
-                    false => Instruction::Reject(Some(row), fault),
-                }
-            }
-        }
+    fn reject_payment(
+        self,
+        kind: MessageKind,
+        records @ [header, record]: [&Record; 2],
+        error: &anyhow::Error,
+    ) -> Instruction {
+        let fault = Fault::from_error(error, INVALID_FORMAT);
+        let terms = PaymentTerms {
+            date: find_stated_date(records),
+            is_rejection_final: true,
+            content_tag: Some(compute_content_tag(header, record)),
+            ..PaymentTerms::default()
+        };
+        let references = list_possible_references(kind, header, record).into_iter();
+        let rows =
+            Vec::from_iter(references.map(|own| Row::create_unpayable(self.bank, own, terms)));
+        let needs_record = fault.depends_on_state()
+            || has_zone_fault(records, &self.rules.time_zone)
+            || check_spelling(kind, record).is_err();
+        let needs_record = needs_record && !rows.is_empty();
+        Instruction::Reject(InvalidTransaction { fault, rows, needs_record })
     }
 
     fn resolve_transaction(self, transaction: &Transaction) -> Result<Instruction> {
+        check_spelling(transaction.kind, transaction.record)?;
         let (bank, instruction) = if transaction.kind == MessageKind::Return {
             let instruction =
                 ReturnInstruction::parse_transaction(transaction, self.rules, self.account_map)?;

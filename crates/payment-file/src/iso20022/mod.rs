@@ -36,7 +36,8 @@ use crate::{ClusterLedger, ListOptions, Payment, PaymentList, RunError};
 
 pub use self::account_map::AccountMap;
 pub use self::delivery::{
-    Delivery, DeliveryHeader, DeliveryReader, Instruction, MAX_DELIVERY_TRANSACTIONS,
+    Delivery, DeliveryHeader, DeliveryReader, Instruction, InvalidTransaction,
+    MAX_DELIVERY_TRANSACTIONS,
 };
 pub use self::document::Document;
 pub use self::followups::{AnsweredCredit, Followup, RecallMessage};

@@ -9,6 +9,7 @@ use wulan_types::{BankId, Reference, hash_value};
 use super::fault::{MISSING_ELEMENT, WithCode};
 use super::kind::MessageKind;
 use super::record::Record;
+use crate::list::normalize_text;
 
 /// What senders write in place of an id.
 const ABSENT_ID: &str = "NOTPROVIDED";
@@ -47,9 +48,8 @@ fn find_uetr_or_id(record: &Record, uetr_path: &str, id_path: &str) -> Result<Op
     }
 }
 
-/// Returns the reference of the transfer that `record` is about.
+/// Returns the id of the original from which a reference derives. It must never change.
 pub(super) fn find_original_reference(record: &Record) -> Result<Option<Reference>> {
-    // An id may accompany the position of a transfer that has a UETR.
     let has_position = record.find_text("OrgnlClrSysRef")?.is_some_and(|text| text.contains(':'));
     find_uetr_or_id(record, "OrgnlUETR", if has_position { "" } else { "OrgnlTxId" })
 }
@@ -72,8 +72,76 @@ pub(super) fn parse_reference(
     let original = find_original_reference(record)?;
     let position = record.get_id("OrgnlClrSysRef")?;
     let message_id = header.require_text(kind.get_layout().message_id)?;
+    Ok(derive_reference(message_id, original.as_ref(), position))
+}
+
+fn derive_reference(message_id: &str, original: Option<&Reference>, position: &str) -> Reference {
     let digest = hash_value("message-reference", &(message_id, original, position));
-    Ok(format!("M{}", hex::encode(&digest.0[..15])).try_into()?)
+    format!("M{}", hex::encode(&digest.0[..15])).try_into().expect("it has 31 ASCII characters")
+}
+
+/// Returns the one spelling of all that a content tag takes for the same id.
+pub(super) fn normalize_id(text: &str) -> String {
+    Vec::from_iter(normalize_text(text).split_whitespace()).join(" ")
+}
+
+/// Lists the references under which a copy with the id `text` may have been paid, the normal one first.
+pub(crate) fn list_id_spellings(text: &str) -> Vec<Reference> {
+    let text = text.trim_ascii();
+    // A line may have been wrapped inside a word.
+    let unwrapped = normalize_id(&String::from_iter(text.lines().map(str::trim)));
+    let mut references = Vec::new();
+    for spelling in [&normalize_id(text), text, &unwrapped] {
+        references.extend(spelling.try_into().ok().filter(|own| !references.contains(own)));
+    }
+    references
+}
+
+/// Returns the `TxId` or the `RtrId` that is the reference of a transaction, even of an invalid one.
+fn find_own_id(kind: MessageKind, record: &Record) -> Option<&str> {
+    let path = match kind {
+        MessageKind::Return => "RtrId",
+        _ if record.list_texts("PmtId/UETR").next().is_none() => "PmtId/TxId",
+        _ => return None,
+    };
+    let id = record.list_texts(path).next()?.trim_ascii();
+    (!id.is_empty() && !id.eq_ignore_ascii_case(ABSENT_ID)).then_some(id)
+}
+
+/// Fails if the reference of a transaction has another spelling, under which a copy would pay again.
+pub(super) fn check_spelling(kind: MessageKind, record: &Record) -> Result<()> {
+    let Some(id) = find_own_id(kind, record) else { return Ok(()) };
+    ensure!(
+        id == normalize_id(id),
+        "its id is {id:?}, expected single spaces and the Unicode form NFKC"
+    );
+    Ok(())
+}
+
+/// Lists the references that a copy of an invalid transaction can have. An earlier release may have
+/// accepted what [`parse_reference`] refuses.
+pub(super) fn list_possible_references(
+    kind: MessageKind,
+    header: &Record,
+    record: &Record,
+) -> Vec<Reference> {
+    let find_first = |path| record.list_texts(path).next().map(str::trim_ascii);
+    if let Some(id) = find_own_id(kind, record) {
+        return list_id_spellings(id);
+    } else if kind.is_transfer() {
+        return Vec::from_iter(find_first("PmtId/UETR").and_then(|text| parse_uetr(text).ok()));
+    }
+    let (position, message_id) =
+        (find_first("OrgnlClrSysRef").unwrap_or_default(), header.get_id("MsgId"));
+    let originals = match (find_first("OrgnlUETR"), find_first("OrgnlTxId")) {
+        (Some(uetr), _) => vec![parse_uetr(uetr).ok()],
+        (None, Some(id)) if !position.contains(':') && !id.eq_ignore_ascii_case(ABSENT_ID) => {
+            Vec::from_iter(list_id_spellings(id).into_iter().map(Some))
+        }
+        (None, _) => vec![None],
+    };
+    let message_id = message_id.unwrap_or_default();
+    Vec::from_iter(originals.iter().map(|own| derive_reference(message_id, own.as_ref(), position)))
 }
 
 /// Returns the ids of any transaction, and omits those that the schemas would not allow.

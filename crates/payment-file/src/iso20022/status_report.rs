@@ -64,7 +64,6 @@ fn get_reason_code(code: Code) -> &'static str {
         Rejection::PaymentExpired | Rejection::PaymentPostdated => fault::INVALID_DATE,
         Rejection::TimedOut => "AB05",
         Rejection::Cancelled => "AG01",
-        Rejection::Declined => "MS03",
         // A gateway records a transaction without a payee in this way.
         Rejection::SameAccount => fault::UNKNOWN_AGENT,
         Rejection::DeadlinePassed | Rejection::ReturnWindowEnded => "TM01",

@@ -39,6 +39,26 @@ pub fn find_creation_time(header: &Record) -> Option<Micros> {
     parse_time(text).or_else(|| parse_time(&format!("{text}+14:00")))
 }
 
+/// Returns the date that a valid copy of an invalid transaction would have, as far as that shows.
+pub fn find_stated_date([header, record]: [&Record; 2]) -> Option<PaymentDate> {
+    let list_texts = |paths: &'static [&str]| {
+        let list_own =
+            move |record| paths.iter().flat_map(move |path| Record::list_texts(record, path));
+        [record, header].into_iter().flat_map(list_own).map(str::trim_ascii)
+    };
+    let is_instant =
+        list_texts(&INSTRUMENT_PATHS).next().is_some_and(|code| code.eq_ignore_ascii_case("INST"));
+    let accepted_at = list_texts(&ACCEPTANCE_PATHS).filter_map(parse_time).min();
+    let day = list_texts(&["IntrBkSttlmDt"]).flat_map(parse_date).min().map(PaymentDate::Day);
+    accepted_at.filter(|_| is_instant).map(PaymentDate::AcceptedAt).or(day)
+}
+
+/// Returns whether the dates of a transaction are invalid in `time_zone`, but may be valid in another.
+pub fn has_zone_fault([header, record]: [&Record; 2], time_zone: &TimeZone) -> bool {
+    (Timing::default().merge_record(header).and_then(|timing| timing.merge_record(record)))
+        .is_ok_and(|timing| timing.accepted_at.is_some() && timing.select_date(time_zone).is_err())
+}
+
 fn find_earliest_time(record: &Record, paths: [&str; 2]) -> Result<Option<Micros>> {
     let [first, second] = paths.map(|path| {
         let parse_text = |text| {

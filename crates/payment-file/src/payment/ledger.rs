@@ -40,7 +40,7 @@ pub enum Answer {
 }
 
 /// [`ClusterLedger`] implements it for a real cluster. Tests inject faults through it.
-/// The provided methods are those of a cluster that does not encrypt.
+/// The provided methods are those of a cluster without encryption and two-phase payments.
 pub trait Ledger: Clone + Send + Sync + 'static {
     /// Returns how long after its creation a request may execute.
     fn get_request_validity(&self) -> Duration;
@@ -64,6 +64,14 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         &self,
         position: EntryPosition,
     ) -> impl Future<Output = Result<Option<Entry>, ClientError>> + Send;
+
+    /// Returns the entry that ends `reservation` and its position, unless the wait fails.
+    fn wait_for_resolution(
+        &self,
+        _reservation: EntryPosition,
+    ) -> impl Future<Output = Option<(Entry, EntryPosition)>> + Send {
+        async { None }
+    }
 
     fn sign_request(
         &self,
@@ -146,9 +154,19 @@ impl Ledger for ClusterLedger {
     async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
         match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
             Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt.proof.entry)),
-            Ok(_) | Err(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => Ok(None),
+            Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
+            Err(error) if error.is_pruning() => Ok(None),
             Err(error) => Err(error),
         }
+    }
+
+    async fn wait_for_resolution(
+        &self,
+        reservation: EntryPosition,
+    ) -> Option<(Entry, EntryPosition)> {
+        let receipt = self.client.wait_for_resolution(reservation).await.ok()?;
+        let position = receipt.get_position();
+        Some((receipt.proof.entry, position))
     }
 
     async fn sign_request(

@@ -1,10 +1,13 @@
 //! Pays one transaction of a message, without first asking for its status.
 
 use wulan_client::ClientError;
-use wulan_types::{PaymentStatus, Rejection};
+use wulan_types::{Entry, Height, PaymentStatus, Rejection};
 
-use super::conflicts::resolve_conflict;
-use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus, preview_statuses};
+use super::conflicts::{
+    create_incomparable_result, fetch_first_entry, has_row_content, needs_resolution,
+    read_reference_status, resolve_conflict, select_result, wait_for_result,
+};
+use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
@@ -12,48 +15,78 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
     for _ in 0..MAX_ROUNDS {
         let request =
             ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
-        match ledger.submit_request(request).await {
-            Answer::Rejected { reason: Rejection::ReferenceConflict, height } => {
-                let statuses =
-                    ledger.read_statuses([row.create_subject()].into_iter(), height).await?;
-                let result = resolve_conflict(ledger, row, statuses[0]).await?;
-                return Ok(
-                    result.unwrap_or(RowResult::from_inconclusive(Rejection::ContentNotComparable))
-                );
-            }
-            // A repeat's own entry lacks the payee's reason.
-            Answer::Rejected { reason: reason @ Rejection::Declined, height } => {
-                let statuses =
-                    ledger.read_statuses([row.create_subject()].into_iter(), height).await?;
-                let Some(position) = statuses[0].get_position() else {
-                    return Ok(RowResult::from_rejection(reason));
-                };
-                let entry = ledger.fetch_payment(position).await?;
-                let decline_reason = entry.and_then(|own| own.operation.get_resolution()?.reason);
-                return Ok(RowResult { decline_reason, ..RowResult::from_rejection(reason) });
-            }
-            answer => match RowResult::from_answer(answer) {
-                Some(result) => return Ok(result),
-                None => continue,
-            },
+        let answer = ledger.submit_request(request).await;
+        let Some(result) = RowResult::from_answer(answer) else { continue };
+        if !needs_resolution(&result) {
+            return Ok(result);
         }
+        let height = if let Answer::Rejected { height, .. } = answer { height } else { 0 };
+        let status = ledger.read_statuses([row.create_subject()].into_iter(), height).await?[0];
+        return Ok(select_result(result, resolve_conflict(ledger, row, status, height).await?));
     }
     Err(ClientError::Timeout)
 }
 
-/// Returns the result of the transaction of `row`, or a conflict, if the reference has a record,
-/// unless that rejects the same transaction. It sends no request.
-pub async fn find_recorded_result(
+/// Returns whether `entry` has a content tag of the rule, and so of the tag key, that `row` gets.
+async fn is_comparable(
+    ledger: &impl Ledger,
+    entry: &Entry,
+    row: &Row,
+) -> Result<bool, ClientError> {
+    let request = ledger.sign_request(row.create_operation(), String::new()).await?;
+    let [own_rule, first_rule] =
+        [&request.operation, &entry.operation].map(|own| own.get_content_tag().map(|tag| tag.rule));
+    Ok(own_rule == first_rule)
+}
+
+/// Returns a rejection or `None` if no copy of the transaction has settled under the reference of `row`.
+async fn find_reference_result(
     ledger: &impl Ledger,
     row: &Row,
+    min_height: Height,
 ) -> Result<Option<RowResult>, ClientError> {
-    let status = preview_statuses(ledger, &[row]).await?[0];
-    Ok(match status {
-        PaymentStatus::Conflict { .. } => {
-            let result = resolve_conflict(ledger, row, status).await?;
-            Some(result.unwrap_or(RowResult::from_status(status)))
-                .filter(|own| own.is_conflict() || own.status != RowStatus::Rejected)
+    let status = read_reference_status(ledger, row, min_height).await?;
+    let is_unpaid = matches!(status, PaymentStatus::Unused | PaymentStatus::Rejected { .. });
+    let result = match fetch_first_entry(ledger, status).await? {
+        Some(first) if has_row_content(ledger, &first.0, row) => {
+            let result = wait_for_result(ledger, first).await;
+            if result.status != RowStatus::Rejected {
+                return Ok(Some(result));
+            }
+            Some(result)
         }
-        _ => None,
-    })
+        Some((entry, _)) if is_comparable(ledger, &entry, row).await? => {
+            Some(RowResult::from_rejection(Rejection::ReferenceConflict))
+        }
+        _ if is_unpaid => None,
+        _ => return Ok(Some(create_incomparable_result())),
+    };
+    // A copy with that date may have settled in pruned history, or before the latest payment.
+    let has_expired = row.terms.date.is_some()
+        && matches!(
+            ledger.read_statuses([row.create_subject()].into_iter(), min_height).await?[..],
+            [PaymentStatus::Expired
+                | PaymentStatus::Rejected { reason: Rejection::ReferenceConflict, .. }]
+        );
+    Ok(if has_expired { Some(RowResult::from_status(PaymentStatus::Expired)) } else { result })
+}
+
+/// Returns what the ledger shows at `min_height` or later of a transaction that cannot be sent: the
+/// result of a copy, a conflict, or that a copy may have settled. `rows` has one for each reference
+/// that a copy can have. It sends no request.
+pub async fn find_recorded_result(
+    ledger: &impl Ledger,
+    rows: &[Row],
+    min_height: Height,
+) -> Result<Option<RowResult>, ClientError> {
+    let mut results = Vec::new();
+    for row in rows {
+        results.extend(find_reference_result(ledger, row, min_height).await?);
+    }
+    let get_precedence = |result: &RowResult| match result.status {
+        RowStatus::Settled => 2,
+        RowStatus::Rejected => 0,
+        RowStatus::Refused | RowStatus::Unknown | RowStatus::NotSent => 1,
+    };
+    Ok(results.into_iter().max_by_key(get_precedence))
 }

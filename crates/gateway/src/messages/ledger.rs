@@ -1,0 +1,160 @@
+//! The cluster as the transactions of one message use it. It batches and limits their queries, so that
+//! a large message neither overloads a replica nor delays other messages for long.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::future::try_join_all;
+use tokio::sync::{OnceCell, Semaphore};
+use wulan_client::ClientError;
+use wulan_payment_file::iso20022::MessageKind;
+use wulan_payment_file::{Answer, ClusterLedger, Ledger};
+use wulan_types::{
+    AccountId, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
+    MAX_STATUS_SUBJECTS, Operation, PaymentStatus, Receipt, Request, ReservationAnswer,
+    StatusSubject,
+};
+
+use super::batcher::Batcher;
+use crate::terminal::Terminal;
+
+/// A replica queues few reads of its disk.
+const MAX_CONCURRENT_SEARCHES: usize = 16;
+/// Leaves permits for the other messages.
+const MAX_MESSAGE_SEARCHES: usize = 12;
+const MAX_CONCURRENT_BATCHES: usize = 8;
+
+/// What the messages of a gateway share.
+pub(super) struct SharedQueues {
+    terminal: Arc<Terminal>,
+    search_permits: Semaphore,
+    /// An answer has a deadline, so no other message's search may delay it.
+    answer_search_permits: Semaphore,
+    statuses: Batcher<(StatusSubject, Height), PaymentStatus>,
+    answers: Batcher<ReservationAnswer, Receipt>,
+}
+
+impl SharedQueues {
+    pub fn new(terminal: Arc<Terminal>) -> Arc<Self> {
+        let select_client = || {
+            let terminal = terminal.clone();
+            move || terminal.select_ledger().client.clone()
+        };
+        let (select_status_client, select_answer_client) = (select_client(), select_client());
+        let read_statuses = move |inputs: Vec<(StatusSubject, Height)>| {
+            let (subjects, heights): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
+            let (client, height) = (select_status_client(), heights.into_iter().max().unwrap_or(0));
+            async move { client.read_payment_statuses(subjects.into_iter(), height).await }
+        };
+        let send_answers = move |answers: Vec<ReservationAnswer>| {
+            let client = select_answer_client();
+            async move { client.answer_reservations(&answers).await }
+        };
+        Arc::new(Self {
+            terminal,
+            search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            answer_search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
+            statuses: Batcher::new(MAX_STATUS_SUBJECTS, MAX_CONCURRENT_BATCHES, read_statuses),
+            answers: Batcher::new(MAX_ANSWERS, Semaphore::MAX_PERMITS, send_answers),
+        })
+    }
+}
+
+struct MessageState {
+    queues: Arc<SharedQueues>,
+    kind: MessageKind,
+    search_permits: Semaphore,
+    current_height: OnceCell<Height>,
+}
+
+#[derive(Clone)]
+pub(super) struct MessageLedger(Arc<MessageState>);
+
+impl MessageLedger {
+    pub fn new(queues: Arc<SharedQueues>, kind: MessageKind) -> Self {
+        let search_permits = Semaphore::new(MAX_MESSAGE_SEARCHES);
+        Self(MessageState { queues, kind, search_permits, current_height: OnceCell::new() }.into())
+    }
+
+    pub fn select_ledger(&self) -> &ClusterLedger {
+        self.0.queues.terminal.select_ledger()
+    }
+
+    /// Runs a query that may need a replica's disk.
+    pub async fn run_search<T>(&self, search: impl Future<Output = T>) -> T {
+        let MessageState { queues, kind, search_permits, .. } = &*self.0;
+        let shared_permits = match kind {
+            MessageKind::Status => &queues.answer_search_permits,
+            _ => &queues.search_permits,
+        };
+        let _permits = (search_permits.acquire().await, shared_permits.acquire().await);
+        search.await
+    }
+
+    /// Returns the height of a read that was ordered after the message arrived. A replica that has
+    /// reached it knows every result that the hub had by then.
+    pub async fn read_current_height(&self) -> Result<Height, ClientError> {
+        let order_read = async || {
+            let account = AccountId { bank: self.0.queues.terminal.get_bank(), number: 0 };
+            let request = self.sign_request(Operation::Balance { account }, String::new()).await?;
+            match self.submit_request(request).await {
+                Answer::Settled { position: EntryPosition { height, .. }, .. }
+                | Answer::Rejected { height, .. } => Ok(height),
+                Answer::Refused(reason) => Err(ClientError::Refused(reason)),
+                _ => Err(ClientError::Timeout),
+            }
+        };
+        self.0.current_height.get_or_try_init(order_read).await.copied()
+    }
+
+    /// Returns the receipt that has ended the reservation, by this answer or otherwise.
+    pub async fn send_answer(&self, answer: ReservationAnswer) -> Result<Receipt, ClientError> {
+        self.0.queues.answers.submit_input(answer).await
+    }
+}
+
+impl Ledger for MessageLedger {
+    fn get_request_validity(&self) -> Duration {
+        self.select_ledger().get_request_validity()
+    }
+
+    async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
+        self.select_ledger().read_currency().await
+    }
+
+    fn read_statuses(
+        &self,
+        subjects: impl Iterator<Item = StatusSubject> + Send,
+        min_height: Height,
+    ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send {
+        let batcher = &self.0.queues.statuses;
+        try_join_all(Vec::from_iter(subjects.map(|own| batcher.submit_input((own, min_height)))))
+    }
+
+    async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
+        self.run_search(self.select_ledger().fetch_payment(position)).await
+    }
+
+    async fn wait_for_resolution(
+        &self,
+        reservation: EntryPosition,
+    ) -> Option<(Entry, EntryPosition)> {
+        self.select_ledger().wait_for_resolution(reservation).await
+    }
+
+    async fn sign_request(
+        &self,
+        operation: Operation,
+        remittance: String,
+    ) -> Result<Request, ClientError> {
+        self.select_ledger().sign_request(operation, remittance).await
+    }
+
+    async fn submit_request(&self, request: Request) -> Answer {
+        self.select_ledger().submit_request(request).await
+    }
+
+    fn has_content_tag(&self, operation: &Operation, tag: ContentTag) -> bool {
+        self.select_ledger().has_content_tag(operation, tag)
+    }
+}

@@ -1,0 +1,106 @@
+//! One delivery of a message.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result};
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::sleep_until;
+use wulan_payment_file::iso20022::{
+    DeliveryHeader, Instruction, InvalidTransaction, MessageKind, StatusCode, TransactionStatus,
+};
+
+use super::MessageService;
+use super::ledger::MessageLedger;
+
+/// A correct replica's directory and time zone reflect every older receipt, even while it is idle.
+const MAX_STALENESS: Duration = Duration::from_secs(5);
+
+/// A transaction's status, or else why it is to be rejected.
+pub(super) type Attempt = Result<TransactionStatus, InvalidTransaction>;
+
+pub(super) struct MessageRun {
+    pub service: Arc<MessageService>,
+    pub ledger: MessageLedger,
+    kind: MessageKind,
+    bytes: Bytes,
+    received_at: Instant,
+    /// By transaction, under settings that reflect every change from before `received_at`.
+    current_instructions: OnceCell<Mutex<Vec<Option<Instruction>>>>,
+}
+
+impl MessageRun {
+    pub fn new(
+        service: Arc<MessageService>,
+        header: &DeliveryHeader,
+        bytes: Bytes,
+        received_at: Instant,
+    ) -> Self {
+        let (kind, current_instructions) = (header.kind, OnceCell::new());
+        let ledger = MessageLedger::new(service.queues.clone(), kind);
+        Self { service, ledger, kind, bytes, received_at, current_instructions }
+    }
+
+    /// After an error, the transaction may have taken effect.
+    pub async fn run_transaction(
+        &self,
+        index: usize,
+        instruction: Instruction,
+    ) -> Result<TransactionStatus> {
+        match self.attempt_instruction(instruction).await? {
+            Ok(status) => Ok(status),
+            Err(invalid) => Box::pin(self.reject_transaction(index, invalid)).await,
+        }
+    }
+
+    async fn attempt_instruction(&self, instruction: Instruction) -> Result<Attempt> {
+        // Boxing the rare futures keeps that of a payment small.
+        match instruction {
+            Instruction::Pay(row) => self.pay_row(&row).await.map(Ok),
+            Instruction::Return(instruction) => Box::pin(self.pay_return(&instruction)).await,
+            Instruction::Followup(followup) => Box::pin(self.run_followup(*followup)).await.map(Ok),
+            Instruction::Reject(invalid) => Ok(Err(invalid)),
+        }
+    }
+
+    async fn take_current_instruction(&self, index: usize) -> Result<Instruction> {
+        let parse_again = async || {
+            let min_time = self.received_at + MAX_STALENESS;
+            sleep_until(min_time.into()).await;
+            let settings = self.service.terminal.read_settings_since(min_time).await?;
+            let instructions = self.service.parse_message(&self.bytes, &settings)?.instructions;
+            anyhow::Ok(Mutex::new(instructions.into_iter().map(Some).collect()))
+        };
+        let instructions = self.current_instructions.get_or_try_init(parse_again).await?;
+        let instruction = instructions.lock().get_mut(index).and_then(Option::take);
+        instruction.context("the ledger's settings have changed")
+    }
+
+    async fn reject_transaction(
+        &self,
+        index: usize,
+        mut invalid: InvalidTransaction,
+    ) -> Result<TransactionStatus> {
+        // A final rejection must not rest on an outdated directory or time zone.
+        if invalid.needs_record {
+            let instruction = self.take_current_instruction(index).await?;
+            invalid = match self.attempt_instruction(instruction).await? {
+                Ok(status) => return Ok(status),
+                Err(invalid) => invalid,
+            };
+        }
+        let is_open = match self.kind {
+            MessageKind::CustomerTransfer | MessageKind::BankTransfer | MessageKind::Return => {
+                return self.reject_payment(invalid).await;
+            }
+            // Their status is the payment's, which an invalid question leaves open.
+            MessageKind::StatusRequest | MessageKind::Status => true,
+            // An earlier copy may have been delivered, and a later one may be.
+            MessageKind::Recall | MessageKind::RecallAnswer => invalid.fault.depends_on_state(),
+        };
+        let code = if is_open { StatusCode::Pending } else { StatusCode::Rejected };
+        Ok(TransactionStatus::from_fault(code, invalid.fault))
+    }
+}

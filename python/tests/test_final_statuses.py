@@ -1,0 +1,190 @@
+"""A transaction gets `RJCT` only if no copy has settled, and none will."""
+
+import concurrent.futures
+import datetime
+import re
+import shutil
+import time
+import unicodedata
+
+import pytest
+from hub import Hub, format_followup, run_gateway
+from iso_messages import (
+    BICS,
+    create_uetr,
+    format_agent,
+    format_pacs_004,
+    format_pacs_008,
+    read_fields,
+)
+from local_cluster import create_cluster, run_cluster, wait_until
+
+INSTANT_LIFETIME_S = 5
+DECLINE = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>"
+DATE_PATTERN = "<IntrBkSttlmDt>.*?</IntrBkSttlmDt>"
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    """Bank 2 accepts its credits first."""
+    directory = tmp_path_factory.mktemp("cluster")
+    create_cluster(
+        directory,
+        currency={"code": "EUR", "exponent": 2},
+        instant_references={"window_us": INSTANT_LIFETIME_S * 10**6, "capacity": 1_000},
+    )
+    with run_cluster(directory, has_gateways=True) as cluster:
+        admin_path = directory / "bank-2/admin.key"
+        cluster.run_command("admin", "require-acceptance", "--within", 120, key_path=admin_path)
+        agents = [text for bank, bic in enumerate(BICS) for text in ("--set", f"{bic}={bank}-5")]
+        cluster.submit_proposal(directory, "agents", *agents)
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def hubs(network):
+    return [Hub(url) for url in network.gateway_urls]
+
+
+def format_instant_payment(number, day_offset=0):
+    now = datetime.datetime.now(datetime.UTC)
+    elements = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
+    elements += f"<AccptncDtTm>{now.isoformat()}</AccptncDtTm>"
+    text = format_pacs_008((number, "1")).replace("<ChrgBr>", elements + "<ChrgBr>")
+    return replace_date(text, day_offset)
+
+
+def replace_date(message, day_offset):
+    date = datetime.datetime.now(datetime.UTC).date() + datetime.timedelta(day_offset)
+    return re.sub(DATE_PATTERN, f"<IntrBkSttlmDt>{date}</IntrBkSttlmDt>", message)
+
+
+def format_payment_with_id(transaction_id):
+    return re.sub("<UETR>.*</UETR>", f"<TxId>{transaction_id}</TxId>", format_pacs_008((0, "1")))
+
+
+def test_an_invalid_copy_of_an_expired_payment_is_not_rejected(network, hubs):
+    messages = (format_instant_payment(number, -1) for number in range(10, 20))
+    # On a slow machine a payment can miss its lifetime.
+    message = next(own for own in messages if hubs[0].read_statuses(own) == ["ACSC"])
+    # This leaves a conflict in the history.
+    hubs[0].post_message(replace_date(message, 2))
+    time.sleep(INSTANT_LIFETIME_S + 2)
+    for copy in (replace_date(message, 2), message.replace("+00:00</Acc", "</Acc")):
+        assert hubs[0].read_statuses(copy) == ["ACSC"]
+    # The history cannot show that this one never settled.
+    unknown = message.replace("<UETR>abc", "<UETR>abd").replace("EUR", "USD")
+    assert hubs[0].read_statuses(unknown) == ["PDNG DT01"]
+
+
+def test_a_rejection_that_depends_on_the_time_zone_is_recorded(network, hubs):
+    for number in range(20, 30):
+        if hubs[0].read_statuses(format_instant_payment(number, 2)) == ["RJCT DT01"]:
+            break
+    lookup = network.run_command("lookup", "--reference", create_uetr(number), exit_code=3)
+    assert lookup["status"] == "rejected"
+
+
+def test_a_new_agent_is_not_rejected_under_an_outdated_directory(network, hubs, tmp_path):
+    paths = network.create_approved_proposal(tmp_path, "agents", "--set", "EEEEDEFF=1-8")
+    message = format_pacs_008((30, "1")).replace(BICS[1], "EEEEDEFF")
+    # To the gateway, a change just after the delivery looks like one that its replicas lack.
+    started_at = time.monotonic()
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        statuses = executor.submit(hubs[0].read_statuses, message)
+        time.sleep(0.5)
+        network.run_command(
+            "admin", "submit", *paths, key_path=network.directory / "bank-0/admin.key"
+        )
+        is_timely = time.monotonic() - started_at < 4
+        assert statuses.result() == ["ACSC"] or not is_timely
+
+
+def test_a_return_whose_credit_is_not_found_can_settle_later(hubs):
+    message = format_pacs_004("R40", 40, "1")
+    assert hubs[1].read_statuses(message) == ["PDNG NOOR"]
+    assert hubs[0].read_statuses(format_pacs_008((40, "1"))) == ["ACSC"]
+    wait_until(lambda: hubs[1].read_statuses(message) != ["PDNG NOOR"])
+    assert hubs[1].read_statuses(message) == ["ACSC"]
+
+
+def test_a_recall_with_an_unknown_original_or_agent_stays_pending(hubs):
+    assert hubs[0].read_statuses(format_followup("camt.056.001.08", 50)) == ["PDNG NOOR"]
+    answer = format_followup("camt.029.001.09", 50, payer=0).replace(BICS[0], "ZZZZUS33")
+    assert hubs[1].read_statuses(answer) == ["PDNG RC01"]
+
+
+def test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected(network, hubs):
+    credit, first_id = network.read_credit("1-5"), "MÜLLER 17"
+    assert hubs[0].read_statuses(format_payment_with_id(first_id)) == ["ACSC"]
+    for spelling in (
+        unicodedata.normalize("NFD", first_id),
+        first_id.replace(" ", "  "),
+        first_id.replace(" ", "\n" + " " * 40),
+        first_id.replace("LL", "L\n  L"),
+        first_id.replace("7", "７"),
+    ):
+        assert hubs[0].read_statuses(format_payment_with_id(spelling)) == ["ACSC"]
+    assert hubs[0].read_statuses(format_payment_with_id("INV  18")) == ["RJCT FF01"]
+    assert hubs[0].read_statuses(format_payment_with_id("INV 18"))[0].startswith("RJCT")
+    assert network.read_credit("1-5") == credit + 100
+
+
+def test_a_rerun_keeps_the_reason_of_a_decline(network, hubs, tmp_path):
+    path = tmp_path / "message.xml"
+    path.write_text(format_pacs_008((60, "1")).replace(BICS[1], BICS[2]))
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        first_run = executor.submit(network.run_command, "transfer", "--file", path, exit_code=3)
+        hubs[2].find_event("reservation", create_uetr(60))
+        hubs[2].post_message(format_followup("pacs.002.001.10", 60, DECLINE, 0))
+        first_run.result()
+    network.run_command("transfer", "--file", path, exit_code=3)
+    assert read_fields(f"{path}.pacs.002.xml", "TxInfAndSts", "TxSts", "Cd") == [("RJCT", "AC04")]
+
+
+def test_a_copy_of_an_open_payment_with_another_map_gets_its_result(network, hubs, tmp_path):
+    message = format_pacs_008((70, "1")).replace(BICS[1], BICS[2])
+    (tmp_path / "message.xml").write_text(message)
+    (tmp_path / "map.csv").write_text(f"identifier,account\n{BICS[0]},0-9\n")
+    command = [
+        "transfer",
+        "--file",
+        tmp_path / "message.xml",
+        "--account-map",
+        tmp_path / "map.csv",
+    ]
+    key_path = tmp_path / "desk.key"
+    network.run_command("keygen", "--terminal", key_path)
+    request = network.run_command("admin", "request-enrolment", "--bank", 0, key_path=key_path)
+    admin_path = network.directory / "bank-0/admin.key"
+    network.run_command(
+        "admin", "enrol", request["enrolment"], "--accounts", "0-9", key_path=admin_path
+    )
+    for name in ("reading.key", "tag.key"):
+        shutil.copy(admin_path.with_name(name), tmp_path)
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        executor.submit(hubs[0].read_statuses, message)
+        hubs[2].find_event("reservation", create_uetr(70))
+        try:
+            # This key may not read the reservation.
+            network.run_command(*command, key_path=key_path, exit_code=5)
+            waiting_run = executor.submit(network.run_command, *command)
+            time.sleep(2)
+        finally:
+            hubs[2].post_message(format_followup("pacs.002.001.10", 70, "<TxSts>ACCP</TxSts>", 0))
+        waiting_run.result()
+
+
+def test_a_settled_transaction_stays_settled_under_a_new_tag_key(network, hubs, tmp_path):
+    message = format_pacs_008((80, "1")).replace(
+        format_agent("DbtrAgt", 0), format_agent("DbtrAgt", 2)
+    )
+    assert hubs[2].read_statuses(message) == ["ACSC"]
+    network.run_command("keygen", "--tag-key", network.directory / "bank-2/tag.key")
+    network.run_command("admin", "publish-keys", key_path=network.directory / "bank-2/admin.key")
+    (tmp_path / "map.csv").write_text(f"identifier,account\n{BICS[1]},1-6\n")
+    with run_gateway(
+        network, "--without-tls", "--account-map", tmp_path / "map.csv", bank=2
+    ) as url:
+        for copy in (re.sub(DATE_PATTERN, "", message), message):
+            assert Hub(url).read_statuses(copy) == ["ACSC"]
