@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use wulan_migration::{OldRunOptions, continue_old_run};
 use wulan_payment_file::iso20022::{AccountMap, read_message};
-use wulan_payment_file::{ClusterLedger, OutputFiles, Plan, RunError, archive_stale_report};
+use wulan_payment_file::{ClusterLedger, OutputFiles, RunError, archive_stale_outputs};
 
 /// The fields of `wulan.TransactionResult`.
 type RawTransaction = (String, String, Option<String>, Option<(u64, u32)>, bool);
@@ -19,12 +19,13 @@ pub async fn pay_message(
     path: &Path,
     account_map_path: Option<&Path>,
 ) -> Result<RawReport, RunError> {
-    archive_stale_report(path)?;
+    archive_stale_outputs(path)?;
     let file = File::open(path).context("cannot open it")?;
     let account_map = account_map_path.map(AccountMap::read_file).transpose()?.unwrap_or_default();
     let list = read_message(&ledger, file, &account_map).await?;
-    let files = OutputFiles::lock_path(path, &|_| {}).await?;
-    let mut plan = Plan::read_statuses(&ledger, list).await?;
+    let (files, list) =
+        OutputFiles::lock_message(&ledger, path, list, &account_map, &|_| {}).await?;
+    let mut plan = files.read_plan(&ledger, list).await?;
     continue_old_run(&ledger, path, &mut plan, OldRunOptions::default()).await?;
     files.archive_outdated_files(&plan)?;
     let report = plan.pay_rows(&ledger, pending(), &|_| {}).await?;

@@ -9,7 +9,7 @@ import pytest
 from hub import Hub
 from iso_messages import ACCOUNT_MAP, format_pacs_004, format_pacs_008
 from local_cluster import create_cluster, run_cluster, wait_until
-from payment_lists import TODAY, list_results, pay_file, read_results, write_list
+from payment_lists import TODAY, pay_file, read_results, write_list
 from test_encryption import pay_text, read_rows
 from test_http_api import Api
 
@@ -119,15 +119,12 @@ def test_retries_settle_once_under_any_keys_and_leave_no_plaintext(tmp_path):
             write_list(path, list_id, payments.table.replace("IBAN", "iban"))
             assert "already run with other rows" in pay_file(network, path, 1)["error"]
             write_list(path, list_id, payments.table, TODAY - datetime.timedelta(1))
-            is_current = payments is encrypted[-1]
-            pay_file(network, path, 3 if is_current else 5)
-            assert list_results(path)[0][1] == (
-                "reference_conflict" if is_current else "content_not_comparable"
-            )
+            assert "already run with the date" in pay_file(network, path, 1)["error"]
             other = pay_text(
                 network.create_client(), "1-1", "other", reference=f"T-{payments.number}"
             )
-            assert other.code == list_results(path)[0][1]
+            is_current = payments is encrypted[-1]
+            assert other.code == ("reference_conflict" if is_current else "content_not_comparable")
         assert network.read_credit("1-1") == 10 * len(changes)
         texts = [row.remittance.decode() for row in read_rows(network.create_client(1), "1-1")]
         texts = [re.sub(".*<(Ustrd|AddtlInf)>|</(Ustrd|AddtlInf)>.*", "", text) for text in texts]
@@ -167,21 +164,19 @@ def test_no_disk_archive_or_debug_log_has_a_remittance(tmp_path, monkeypatch, re
         assert find_traces(network, traces) == set()
 
 
-def test_a_list_id_protects_rows_that_were_paid_under_different_tag_keys(network, tmp_path):
-    path, rows = tmp_path / "list.csv", ["0-1,1-1,1,first\n", "0-1,1-1,2,second\n"]
-
-    def pay_rows(age_days, text, exit_code):
-        table = f"from,to,amount,remittance\n{text}"
-        write_list(path, "suppliers", table, TODAY - datetime.timedelta(age_days))
-        pay_file(network, path, exit_code)
-
-    pay_rows(2, rows[0], 0)
-    replace_keys(network, 0, ["tag"])
-    wait_for_directories(network)
-    pay_rows(1, rows[1], 0)
-    for _ in range(2):
-        pay_rows(0, "".join(rows) + "0-1,1-1,4,third\n", 5)
-        assert network.read_credit("1-1") == 7
+def test_a_list_id_protects_rows_that_were_paid_under_another_tag_key(network, tmp_path):
+    path, table = tmp_path / "list.csv", "from,to,amount,remittance\n0-1,1-1,1,first\n"
+    write_list(path, "suppliers", table, TODAY - datetime.timedelta(2))
+    pay_file(network, path, 0)
+    for age_days, is_key_lost in [(1, False), (0, True)]:
+        if is_key_lost:
+            network.key_path.with_name("tag.key").unlink()
+        replace_keys(network, 0, ["tag"])
+        wait_for_directories(network)
+        path, date = tmp_path / f"{age_days}.csv", TODAY - datetime.timedelta(age_days)
+        write_list(path, "suppliers", table + "0-1,1-1,2,second\n", date)
+        assert "already run with the date" in pay_file(network, path, 1)["error"]
+        assert network.read_credit("1-1") == 1
 
 
 def test_a_message_keeps_its_result_under_another_tag_key_and_account_map(tmp_path):

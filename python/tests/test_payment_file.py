@@ -81,9 +81,10 @@ def test_a_dry_run_predicts_the_real_run(network, path):
     plan = pay_file(network, path, 3, "--dry-run")
     assert [payment["action"] for payment in plan["payments"]] == ["skip", "reject", "pay"]
     assert (plan["total"], plan["pay"]) == ("121", {"count": 1, "total": "100"})
+    assert read_results(path) == earlier_results
     assert "has 3 rows" in pay_file(network, path, 1, "--expected-count", "2")["error"]
     assert "total is 121" in pay_file(network, path, 1, "--expected-total", "120")["error"]
-    assert (network.read_credit("1-2"), read_results(path)) == (11, earlier_results)
+    assert network.read_credit("1-2") == 11 and not Path(f"{path}.results.csv").exists()
     pay_file(network, path, 3, "--expected-count", "3", "--expected-total", "121")
     assert [code for _, code in list_results(path)] == ["", "reference_conflict", ""]
     assert network.read_credit("1-2") == 111

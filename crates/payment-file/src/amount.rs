@@ -104,7 +104,7 @@ pub(crate) fn parse_decimal(text: &str, currency: Currency) -> Result<u64> {
 /// What a CSV and its amount format state about the currency.
 #[derive(Debug, Default)]
 pub(crate) struct DeclaredCurrency {
-    /// The first filled cell of the currency column, and its line.
+    /// The first title or filled cell that names the currency, and its line.
     code: Option<(String, u64)>,
     /// Zero for whole minor units, which fit any currency.
     decimal_count: usize,
@@ -131,7 +131,7 @@ impl DeclaredCurrency {
     pub fn check_currency(&self, ledger_currency: Option<Currency>) -> Result<()> {
         if let Some((code, line)) = &self.code {
             let currency = ledger_currency.with_context(|| {
-                format!("line {line}: currency is {code:?}, but the ledger has no currency; check the column, then pass --ignore-column currency")
+                format!("line {line}: currency is {code:?}, but the ledger has no currency; check it, then pass --ignore-column currency")
             })?;
             ensure!(
                 code.eq_ignore_ascii_case(currency.get_code()),

@@ -3,7 +3,8 @@
 //!
 //! 1. [`read_csv`] or [`iso20022::read_message`] checks the input, and returns a [`PaymentList`].
 //! 2. [`Plan`] reads each row's status from the [`Ledger`], and pays the rows without a verdict.
-//! 3. [`OutputFiles`] writes the [`Report`] beside the input. No other step needs a file.
+//! 3. [`OutputFiles`] writes the [`Report`] beside the input. [`check_new_list`] compares a new list
+//!    with the results there.
 
 mod amount;
 mod csv_input;
@@ -16,10 +17,13 @@ pub mod spreadsheet;
 pub use amount::AmountFormat;
 pub use csv_input::{CsvOptions, read_csv, sheet};
 pub use list::{ListOptions, MessageTimes, Payment, PaymentList, Row};
-pub use output::{FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_report};
+pub use output::{
+    FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_outputs, check_new_list,
+};
 pub use payment::{
-    Action, Answer, ClusterLedger, Code, Ledger, Plan, Progress, Report, RowCounts, RowResult,
-    RowStatus, StopReason, find_recorded_result, pay_transaction, preview_statuses,
+    Action, Answer, ClusterLedger, Code, Ledger, OfferedRow, Plan, Progress, Report, RowCounts,
+    RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid, pay_transaction,
+    preview_statuses,
 };
 
 /// Why a run paid nothing. Rows of earlier runs may be paid.

@@ -12,20 +12,23 @@ use anyhow::{Context, Result, bail, ensure};
 use csv::StringRecord;
 use wulan_types::{AccountId, Reference};
 
+pub(crate) use self::date::parse_date;
 use self::padded_quotes::{check_padded_cells, check_padded_header};
 pub(crate) use self::properties::{DATE_NAME, LIST_NAME, UNPAID_TITLE};
 use self::properties::{ListProperties, list_title_values};
 use self::sheet::{Sheet, SheetRow, count_accounts, find_columns, is_payment_row, normalize_name};
 use crate::amount::{AmountFormat, DeclaredCurrency};
+use crate::iso20022::hash_input;
 use crate::list::{IdentityBuilder, ListBuilder, ListOptions, Payment, PaymentList, Row, Source};
 use crate::spreadsheet::decode_text_cell;
 
-/// The last column of a results file.
+/// The column of a results file with each row's reference.
 pub(crate) const REFERENCE_COLUMN: &str = "wulan_reference";
 /// Only results have a column whose name starts with this.
 const RESULT_COLUMN_PREFIX: &str = "wulan_";
 const MAX_FILE_BYTES: u64 = 512 * 1024 * 1024;
 const REQUIRED_COLUMNS: [&str; 3] = ["from", "to", "amount"];
+const CURRENCY_TITLES: [&str; 3] = ["currency", "currency code", "ccy"];
 const MAX_REPORTED_ERRORS: usize = 10;
 
 /// How to read a CSV.
@@ -168,6 +171,8 @@ pub fn read_csv(
 ) -> Result<PaymentList> {
     let byte_count = input.seek(SeekFrom::End(0))?;
     ensure!(byte_count <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes; split it");
+    input.rewind()?;
+    let input_digest = hash_input(&mut input)?;
     let mut sheet = Sheet::read_header(input, &REQUIRED_COLUMNS, is_payment_row)?;
     let is_encoded = list_title_values(&sheet.titles, UNPAID_TITLE).next().is_some();
     let mut ignored_names = options.ignored_columns.clone();
@@ -186,18 +191,24 @@ pub fn read_csv(
     let mut builder = ListBuilder::new(*list_options, sheet.header.clone(), sheet.delimiter);
     let (mut errors, mut invalid_row_count, mut has_row) = (Vec::new(), 0, true);
     let mut currency = DeclaredCurrency::new(options.amount_format);
+    let is_ignored = |name: &str| ignored_names.iter().any(|own| normalize_name(own) == name);
+    for name in CURRENCY_TITLES.into_iter().filter(|_| !is_ignored("currency")) {
+        // A further cell may be a note.
+        for (line, values) in list_title_values(&sheet.titles, name) {
+            currency.add_code(values[0], line).with_context(|| format!("line {line}"))?;
+        }
+    }
     while has_row {
         let SheetRow { line, ref cells, .. } = row;
         let result = sheet.check_cell_count(&row).and_then(|()| {
             check_merged_rows(cells, sheet.delimiter.into())?;
             check_padded_cells(&row, text_columns, sheet.delimiter.into())?;
-            ensure!(
-                sheet.is_line_terminated()
-                    || list_options.expected_total.is_none()
-                    || columns.amount == cells.len() - 1,
-                "it has no line terminator, and --expected-total cannot detect a truncated last cell; check {:?}, then end the line",
-                &cells[cells.len() - 1]
-            );
+            // A cut between two quotation marks looks like a closed cell, and a total must detect every cut.
+            let is_confirmed = match list_options.expected_total {
+                Some(_) => columns.amount == cells.len() - 1,
+                None => row.is_last_cell_quoted,
+            };
+            sheet.check_terminator(&row, is_confirmed)?;
             // Each column is reported once, so that one run names all of them.
             for index in columns.unknown.extract_if(.., |index| !cells[*index].trim().is_empty()) {
                 errors.push(format!(
@@ -222,7 +233,8 @@ pub fn read_csv(
     }
     let error_count = errors.len() + invalid_row_count.saturating_sub(MAX_REPORTED_ERRORS);
     ensure!(errors.is_empty(), "errors: {error_count}\n  {}", errors.join("\n  "));
-    let mut list = builder.build_list(Source::Csv(identity.build_identity()))?;
+    let identity = identity.build_identity(input_digest, options.amount_format, is_encoded);
+    let mut list = builder.build_list(Source::Csv(identity))?;
     list.currency = currency;
     Ok(list)
 }

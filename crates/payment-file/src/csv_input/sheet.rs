@@ -127,6 +127,7 @@ pub struct SheetRow {
     pub cells: StringRecord,
     /// The indexes of the cells whose opening quotation mark follows white space.
     pub padded_quote_indexes: Vec<usize>,
+    pub is_last_cell_quoted: bool,
 }
 
 /// A CSV that has been read up to its header.
@@ -232,6 +233,7 @@ impl<R: Read + Seek> Sheet<R> {
                     rest.split(delimiter).next().unwrap_or_default()
                 );
                 row.cells.push_field(cell);
+                row.is_last_cell_quoted = true;
             } else {
                 let text;
                 (text, rest) = rest.split_at(rest.find(delimiter).unwrap_or(rest.len()));
@@ -240,6 +242,7 @@ impl<R: Read + Seek> Sheet<R> {
                     "line {line}: the unquoted cell {text:?} contains a quotation mark; quote the whole cell, and double the quotation marks inside it"
                 );
                 row.cells.push_field(text.trim());
+                row.is_last_cell_quoted = false;
             }
             match rest.strip_prefix(delimiter) {
                 Some(after) => rest = after,
@@ -263,9 +266,15 @@ impl<R: Read + Seek> Sheet<R> {
         Ok(())
     }
 
-    /// Returns whether the last line that was read has a line terminator.
-    pub fn is_line_terminated(&self) -> bool {
-        self.lines.terminator.is_some()
+    /// Fails if `row`, which was read last, ends the file without a line terminator. A file that was cut
+    /// inside its last cell looks the same, unless that cell `is_confirmed`.
+    pub fn check_terminator(&self, row: &SheetRow, is_confirmed: bool) -> Result<()> {
+        ensure!(
+            self.lines.terminator.is_some() || is_confirmed,
+            "it has no line terminator, so the file may be truncated inside its last cell {:?}; check that cell, then end the line",
+            row.cells.iter().next_back().unwrap_or_default()
+        );
+        Ok(())
     }
 }
 
@@ -279,6 +288,7 @@ fn find_header(mut input: impl Read + Seek, names: &[&str]) -> Result<(u8, u64)>
             match sheet.read_filled_row(&mut row) {
                 Ok(true) => {}
                 Ok(false) => break,
+                Err(error) if error.is::<std::io::Error>() => return Err(error),
                 // Another delimiter may make the row well-formed.
                 Err(error) => {
                     first_error.get_or_insert(error);

@@ -79,6 +79,7 @@ impl AccountMap {
             let result = sheet.check_cell_count(&row).and_then(|()| {
                 // Two stray quotation marks would hide the rows between them.
                 ensure!(!row.cells.as_slice().contains('\n'), "a quoted cell spans several lines");
+                sheet.check_terminator(&row, row.is_last_cell_quoted)?;
                 map.add_entry(&row.cells[identifier_column], row.cells[account_column].trim())
             });
             result.with_context(|| format!("line {}", row.line))?;

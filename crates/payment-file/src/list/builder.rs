@@ -103,7 +103,8 @@ impl ListBuilder {
 
     pub fn build_list(self, source: Source) -> Result<PaymentList> {
         let Self { options, rows, cells, .. } = self;
-        let list = PaymentList { source, rows, currency: DeclaredCurrency::default(), cells };
+        let (currency, possible_references) = (DeclaredCurrency::default(), Vec::new());
+        let list = PaymentList { source, rows, currency, cells, possible_references };
         let (row_count, total) = (list.rows.len(), list.compute_total());
         ensure!(row_count > 0, "no payment follows the header");
         if let Some(expected) = options.expected_count {

@@ -15,6 +15,7 @@ use wulan_types::{
 };
 
 use super::{Payment, Row};
+use crate::AmountFormat;
 use crate::spreadsheet::{decode_text_cell, may_be_reformatted};
 
 pub fn normalize_text(text: &str) -> Cow<'_, str> {
@@ -41,11 +42,48 @@ impl FromStr for ListId {
     }
 }
 
+/// A retyped id names the same list.
+fn hash_list_id(text: &str) -> Digest {
+    let id = text.to_lowercase();
+    let words = id.split(|symbol: char| !symbol.is_alphanumeric());
+    hash_value("list-id", &Vec::from_iter(words.filter(|word| !word.is_empty())))
+}
+
+impl ListId {
+    /// Lists the distinct digests of its Unicode forms. Only an id after an apostrophe can be in another.
+    pub fn list_digests(&self) -> Vec<Digest> {
+        let forms: [String; 3] = [self.0.clone(), self.0.nfc().collect(), self.0.nfd().collect()];
+        let mut digests = Vec::from_iter(forms.iter().map(|form| hash_list_id(form)));
+        digests.sort_unstable();
+        digests.dedup();
+        digests
+    }
+}
+
 #[derive(Debug)]
 pub struct CsvIdentity {
     pub id: ListId,
     pub declaration: ListDeclaration,
     pub has_derived_references: bool,
+    /// Whether a run wrote the file, as the unpaid or added rows of another list.
+    pub is_offered: bool,
+    pub amount_format: AmountFormat,
+    /// The hash of the file's bytes.
+    pub input_digest: Digest,
+    /// By row index.
+    row_digests: Vec<Digest>,
+}
+
+fn hash_rows(sorted_digests: &[Digest]) -> Digest {
+    hash_value("list-rows", &sorted_digests)
+}
+
+/// Binds the `secret` of the references too, so that no copy pays them under another one.
+fn bind_secret(mut declaration: ListDeclaration, secret: Option<Secret>) -> ListDeclaration {
+    if let Some(secret) = secret {
+        declaration.rows.digest = hash_value("hidden-rows", &(secret.0, declaration.rows.digest));
+    }
+    declaration
 }
 
 /// Returns the form of a derived `reference` that lets no rival confirm a guess of its row.
@@ -57,23 +95,30 @@ pub fn hide_reference(reference: &Reference, secret: Secret) -> Reference {
 }
 
 impl CsvIdentity {
-    /// Binds the `secret` of the references too, so that no copy pays them under another one.
     pub fn create_declaration(&self, secret: Option<Secret>) -> ListDeclaration {
-        let mut declaration = self.declaration.clone();
-        if let Some(secret) = secret {
-            declaration.rows.digest =
-                hash_value("hidden-rows", &(secret.0, declaration.rows.digest));
-        }
-        declaration
+        bind_secret(self.declaration.clone(), secret)
     }
 
-    /// Returns the reference with which a rejected row is tried again. The rejection of a derived
-    /// reference is final, like the release of a reservation, so it gets a successor, which is equal on
-    /// every machine.
-    pub fn create_retry_reference(&self, reference: &Reference, is_released: bool) -> String {
-        if !self.has_derived_references && !is_released {
-            return reference.to_string();
-        }
+    /// Returns for each of `selections` the declaration of a list with only the selected rows.
+    pub fn list_partial_declarations(
+        &self,
+        selections: &[Vec<bool>],
+        secret: Option<Secret>,
+    ) -> Vec<ListDeclaration> {
+        let mut rows = Vec::from_iter(self.row_digests.iter().copied().zip(0..));
+        rows.sort_unstable();
+        let create_declaration = |is_selected: &Vec<bool>| {
+            let selected_rows = rows.iter().filter(|&&(_, index)| is_selected[index]);
+            let mut declaration = self.declaration.clone();
+            declaration.rows.digest = hash_rows(&Vec::from_iter(selected_rows.map(|row| row.0)));
+            bind_secret(declaration, secret)
+        };
+        selections.iter().map(create_declaration).collect()
+    }
+
+    /// Returns the reference with which a row is tried again after a recorded rejection. It is equal
+    /// on every machine.
+    pub fn derive_successor(&self, reference: &Reference) -> String {
         let digest = hash_value("unpaid-row", &(reference, self.declaration.date));
         format!("U{}", hex::encode(&digest.0[..15]))
     }
@@ -144,18 +189,24 @@ impl IdentityBuilder {
         })
     }
 
-    pub fn build_identity(mut self) -> CsvIdentity {
-        self.row_digests.sort_unstable();
-        let digest = hash_value("list-rows", &self.row_digests);
-        // A retyped id names the same list.
-        let id = self.id.0.to_lowercase();
-        let words = id.split(|symbol: char| !symbol.is_alphanumeric());
-        let declaration = ListDeclaration {
-            list_id: hash_value("list-id", &Vec::from_iter(words.filter(|word| !word.is_empty()))),
-            date: self.date,
-            rows: ContentTag { rule: ContentRule::LIST_ROWS, digest },
-        };
-        let has_derived_references = !self.occurrence_counts.is_empty();
-        CsvIdentity { id: self.id, declaration, has_derived_references }
+    pub fn build_identity(
+        self,
+        input_digest: Digest,
+        amount_format: AmountFormat,
+        is_offered: bool,
+    ) -> CsvIdentity {
+        let Self { id, date, row_digests, occurrence_counts, .. } = self;
+        let mut sorted_digests = row_digests.clone();
+        sorted_digests.sort_unstable();
+        let rows = ContentTag { rule: ContentRule::LIST_ROWS, digest: hash_rows(&sorted_digests) };
+        CsvIdentity {
+            declaration: ListDeclaration { list_id: hash_list_id(&id.0), date, rows },
+            id,
+            has_derived_references: !occurrence_counts.is_empty(),
+            is_offered,
+            amount_format,
+            input_digest,
+            row_digests,
+        }
     }
 }

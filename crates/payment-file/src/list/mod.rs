@@ -125,6 +125,8 @@ pub struct PaymentList {
     pub(crate) rows: Vec<Row>,
     pub(crate) currency: DeclaredCurrency,
     pub(crate) cells: InputCells,
+    /// See [`Self::get_possible_references`]. It is empty, or has a text for each row.
+    pub(crate) possible_references: Vec<String>,
 }
 
 impl PaymentList {
@@ -153,6 +155,24 @@ impl PaymentList {
         match &self.source {
             Source::Csv(_) => None,
             Source::Message(identity) => Some(identity.times),
+        }
+    }
+
+    /// Returns the reference to report, or `None` if the row may have been paid under another one.
+    pub fn get_certain_reference(&self, row_index: usize) -> Option<&Reference> {
+        self.possible_references.is_empty().then(|| &self.rows[row_index].reference)
+    }
+
+    /// Returns a row's derived reference under each tag key, separated by spaces, if the list has
+    /// expired and the ledger shows none of them. The first run may have had yet another key or id.
+    pub fn get_possible_references(&self, row_index: usize) -> Option<&str> {
+        self.possible_references.get(row_index).map(String::as_str)
+    }
+
+    pub(crate) fn get_input_digest(&self) -> Digest {
+        match &self.source {
+            Source::Csv(identity) => identity.input_digest,
+            Source::Message(identity) => identity.digest,
         }
     }
 

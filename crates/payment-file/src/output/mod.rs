@@ -1,23 +1,31 @@
 //! The files that a run writes beside its input.
 
+mod earlier_results;
 mod file_lock;
+mod permissions;
+mod repeated_rows;
 mod replacement;
 mod results;
 
 use std::fs::{File, TryLockError};
+use std::io::Cursor;
 use std::path::{Path, PathBuf};
+use std::sync::OnceLock;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use tempfile::NamedTempFile;
 use wulan_types::Digest;
 
+use self::earlier_results::{EarlierResults, read_reported_references};
 pub use self::file_lock::FileLock;
+use self::repeated_rows::check_repeated_rows;
 use self::replacement::{archive_file, replace_file};
-use self::results::{is_unpaid, write_results, write_unpaid_rows};
-use crate::iso20022::{hash_input, is_report_on, write_status_report};
-use crate::list::Source;
-use crate::{Plan, Progress, Report, RowStatus};
+use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
+use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
+use crate::list::{CsvIdentity, Source};
+use crate::payment::{EditedList, ReusedId, find_added_rows, record_refusal};
+use crate::{ClusterLedger, Ledger, PaymentList, Plan, Progress, Report, Row, RowStatus, RunError};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -26,6 +34,7 @@ pub struct OutputPaths {
     pub input: PathBuf,
     pub results: PathBuf,
     pub unpaid_rows: PathBuf,
+    pub added_rows: PathBuf,
     pub status_report: PathBuf,
 }
 
@@ -34,9 +43,21 @@ impl OutputPaths {
     pub fn new(input_path: &Path) -> Result<Self> {
         let input = (input_path.canonicalize().ok().filter(|path| path.is_file()))
             .context("it must be a regular file, because its results go beside it")?;
-        let [results, unpaid_rows, status_report] = ["results.csv", "unpaid.csv", "pacs.002.xml"]
-            .map(|end| input.with_added_extension(end));
-        Ok(Self { input, results, unpaid_rows, status_report })
+        let [results, unpaid_rows, added_rows, status_report] =
+            ["results.csv", "unpaid.csv", "added.csv", "pacs.002.xml"]
+                .map(|end| input.with_added_extension(end));
+        Ok(Self { input, results, unpaid_rows, added_rows, status_report })
+    }
+
+    /// Archives the results and the unpaid rows unless they belong to the input with `digest`.
+    /// Returns their new paths.
+    fn archive_other_results(&self, digest: Digest) -> Result<[Option<PathBuf>; 2]> {
+        let results = EarlierResults::open_file(&self.results)
+            .with_context(|| format!("cannot read {}", self.results.display()))?;
+        if results.is_none_or(|results| results.is_of_input(digest)) {
+            return Ok([None, None]);
+        }
+        Ok([archive_file(&self.results)?, archive_file(&self.unpaid_rows)?])
     }
 
     /// Archives the status report unless it answers the message with `digest`.
@@ -51,14 +72,45 @@ fn hash_file(path: &Path) -> Result<Digest> {
     hash_input(&mut File::open(path)?)
 }
 
-/// Moves the pacs.002 beside `path` to a numbered name unless it answers the message that is there
-/// now. Call it before reading the message, so that a refused message has no other's report.
-pub fn archive_stale_report(path: &Path) -> Result<()> {
+/// Moves the results and the pacs.002 beside `path` to numbered names unless they belong to the file
+/// that is there now. Call it before reading the file, so that a failed run leaves no other's outputs.
+pub fn archive_stale_outputs(path: &Path) -> Result<()> {
     let paths = OutputPaths::new(path)?;
-    if paths.status_report.exists() {
-        paths.archive_other_report(hash_file(&paths.input).unwrap_or_default())?;
+    if paths.results.is_file() || paths.status_report.exists() {
+        let digest = hash_file(&paths.input).unwrap_or_default();
+        paths.archive_other_report(digest)?;
+        if paths.results.is_file() {
+            paths.archive_other_results(digest)?;
+        }
     }
     Ok(())
+}
+
+/// Only a file of unpaid rows has encoded cells. Elsewhere the apostrophe would make a new reference.
+fn check_unescaped_reference(
+    Row { line, reference, .. }: &Row,
+    identity: &CsvIdentity,
+) -> Result<()> {
+    ensure!(
+        identity.is_offered || !reference.as_str().starts_with(['\'', '‘', '’']),
+        "line {line}: reference {:?} starts with an apostrophe, like a cell that is copied from FILE.unpaid.csv, and could pay that row twice; remove the apostrophe",
+        reference.as_str()
+    );
+    Ok(())
+}
+
+/// Fails if `plan` is of a new CSV at `path` that may pay earlier rows under new references.
+/// `repeated_lists` names, as `ID@DATE`, the lists whose rows it repeats on purpose.
+pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Result<()> {
+    let (Source::Csv(identity), true) = (&plan.list.source, plan.is_new_list()) else {
+        return Ok(());
+    };
+    for (row, result) in plan.list.rows.iter().zip(&plan.results) {
+        if result.status == RowStatus::NotSent {
+            check_unescaped_reference(row, identity)?;
+        }
+    }
+    check_repeated_rows(&OutputPaths::new(path)?, plan, identity, repeated_lists)
 }
 
 /// The files that a run has written.
@@ -102,6 +154,82 @@ impl OutputFiles {
         Ok(Self { paths, _lock: lock })
     }
 
+    /// Like [`Self::lock_path`] for the message `list`. After a wait it reads that message again,
+    /// because its accounts follow from the ledger's directory, which may have changed.
+    pub async fn lock_message(
+        ledger: &ClusterLedger,
+        input_path: &Path,
+        list: PaymentList,
+        account_map: &AccountMap,
+        report_progress: &(impl Fn(Progress) + Sync),
+    ) -> Result<(Self, PaymentList), RunError> {
+        let copy = OnceLock::new();
+        // The next message may replace this one during the wait.
+        let copy_input = |progress| {
+            copy.get_or_init(|| std::fs::read(input_path));
+            report_progress(progress);
+        };
+        let files = Self::lock_path(input_path, &copy_input).await?;
+        let Some(bytes) = copy.into_inner() else { return Ok((files, list)) };
+        let mut input = Cursor::new(bytes.context("cannot read it again")?);
+        if hash_input(&mut input)? != list.get_input_digest() {
+            Err(anyhow!("another file replaced it while it was read, so nothing was sent"))?;
+        }
+        drop(list);
+        Ok((files, read_message(ledger, input, account_map).await?))
+    }
+
+    /// Like [`Plan::read_statuses`], but it records the refusal of a redated list in the ledger, and
+    /// writes the rows that an edit has added.
+    pub async fn read_plan(
+        &self,
+        ledger: &impl Ledger,
+        list: PaymentList,
+    ) -> Result<Plan, RunError> {
+        let (error, list) = match Plan::read_or_return_list(ledger, list).await {
+            Ok(plan) => return Ok(plan),
+            Err(refusal) => *refusal,
+        };
+        let (RunError::Other(cause), Source::Csv(identity)) = (&error, &list.source) else {
+            return Err(error);
+        };
+        if cause.is::<ReusedId>() {
+            record_refusal(ledger, list.get_bank(), identity).await?;
+        } else if cause.is::<EditedList>() {
+            let outcome = match self.offer_added_rows(ledger, &list, identity).await {
+                Ok(0) => return Err(error),
+                Ok(row_count) => format!(
+                    "This file is that list with further rows. To pay those {row_count}, pay {}",
+                    self.paths.added_rows.display()
+                ),
+                Err(failure) => format!("Added rows are not offered: {:#}", Error::from(failure)),
+            };
+            Err(anyhow!("{cause:#}. {outcome}"))?;
+        }
+        Err(error)
+    }
+
+    /// Returns the number of rows that it has written.
+    async fn offer_added_rows(
+        &self,
+        ledger: &impl Ledger,
+        list: &PaymentList,
+        identity: &CsvIdentity,
+    ) -> Result<usize, RunError> {
+        let references = read_reported_references(&self.paths, identity)?;
+        let rows = find_added_rows(ledger, list, identity, &references).await?;
+        rows.iter()
+            .try_for_each(|row| check_unescaped_reference(&list.rows[row.index], identity))?;
+        let path = &self.paths.added_rows;
+        match rows.is_empty() {
+            true => archive_file(path)?,
+            false => self.write_table(path, |file| {
+                write_offered_rows(file, list, identity, format_added_id(identity), &rows)
+            })?,
+        };
+        Ok(rows.len())
+    }
+
     /// Archives the outputs that paying `plan` outdates, so that a killed run leaves no stale ones.
     pub fn archive_outdated_files(&self, plan: &Plan) -> Result<()> {
         if plan.has_rows_to_send() {
@@ -136,18 +264,36 @@ impl OutputFiles {
     pub fn write_files(self, report: &Report) -> WrittenFiles {
         let OutputPaths { results: results_path, unpaid_rows: unpaid_path, .. } = &self.paths;
         let results = self.write_table(results_path, |file| write_results(file, report));
-        let (unpaid_rows, status_report) = match &report.list.source {
-            Source::Message(message) => (Ok(None), self.write_report(report, message.digest)),
-            Source::Csv(identity) if report.results.iter().any(is_unpaid) => {
-                let write_rows =
-                    |file: &mut NamedTempFile| write_unpaid_rows(file, report, identity);
+        let (unpaid_rows, status_report) = match (&report.list.source, &report.unpaid_rows) {
+            (Source::Message(message), _) => (Ok(None), self.write_report(report, message.digest)),
+            (Source::Csv(identity), Ok(rows)) if !rows.is_empty() => {
+                let write_rows = |file: &mut NamedTempFile| {
+                    write_offered_rows(
+                        file,
+                        &report.list,
+                        identity,
+                        format_unpaid_id(identity, rows),
+                        rows,
+                    )
+                };
                 (self.write_table(unpaid_path, write_rows), Ok(None))
             }
-            Source::Csv(_) => (archive_file(unpaid_path).map(|_| None), Ok(None)),
+            (Source::Csv(_), Ok(_)) => (archive_file(unpaid_path).map(|_| None), Ok(None)),
+            (Source::Csv(_), Err(reason)) => {
+                let error = anyhow!("cannot write {}: {reason}", unpaid_path.display());
+                (archive_file(unpaid_path).and(Err(error)), Ok(None))
+            }
         };
         let mut error = None;
         let [results, unpaid_rows, status_report] = [results, unpaid_rows, status_report]
             .map(|outcome| outcome.map_err(|cause| _ = error.get_or_insert(cause)).ok().flatten());
+        // The next file may have arrived and been refused before these results existed.
+        let [moved_results, moved_rows] = (hash_file(&self.paths.input).ok())
+            .filter(|_| results.is_some())
+            .map_or(Ok([None, None]), |next| self.paths.archive_other_results(next))
+            .map_err(|cause| _ = error.get_or_insert(cause))
+            .unwrap_or_default();
+        let (results, unpaid_rows) = (moved_results.or(results), moved_rows.or(unpaid_rows));
         WrittenFiles { results, unpaid_rows, status_report, error }
     }
 }

@@ -1,12 +1,13 @@
 //! Writes files atomically, and keeps those that they replace under numbered names.
 
-use std::fs::{self, File, Permissions};
+use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use tempfile::NamedTempFile;
+
+use super::permissions::create_output_file;
 
 /// Some network file systems cannot sync a directory. A rerun restores what a crash then loses.
 fn sync_directory(path: &Path) -> io::Result<()> {
@@ -45,9 +46,7 @@ pub fn replace_file(
 ) -> Result<()> {
     let write_file = || -> Result<()> {
         let directory = path.parent().unwrap_or(path);
-        let input_mode = input_path.metadata().map_or(0, |metadata| metadata.permissions().mode());
-        let permissions = Permissions::from_mode(0o600 | input_mode & 0o066);
-        let mut file = tempfile::Builder::new().permissions(permissions).tempfile_in(directory)?;
+        let mut file = create_output_file(directory, input_path)?;
         write_content(&mut file)?;
         file.as_file().sync_data()?;
         if path.exists() && !is_redundant(file.path()) {

@@ -1,18 +1,22 @@
-//! The results of a run, and its unpaid rows, as CSV. No run reads the results.
+//! The results of a run, and its unpaid rows, as CSV.
 
 use std::borrow::Cow;
 use std::io::Write;
 
 use anyhow::Result;
-use wulan_types::hash_value;
+use wulan_types::{Digest, Reference, hash_value};
 
 use crate::csv_input::sheet::find_columns;
 use crate::csv_input::{DATE_NAME, LIST_NAME, REFERENCE_COLUMN, UNPAID_TITLE};
-use crate::list::{CsvIdentity, PaymentList};
+use crate::list::{CsvIdentity, PaymentList, Source};
 use crate::spreadsheet::{BYTE_ORDER_MARK, encode_text_cell, escape_cell};
-use crate::{Report, RowResult, RowStatus};
+use crate::{OfferedRow, Report};
 
 const RESULT_COLUMNS: [&str; 6] = ["line", "status", "code", "height", "index", REFERENCE_COLUMN];
+pub const LIST_COLUMN: &str = "wulan_list";
+pub const DATE_COLUMN: &str = "wulan_date";
+pub const INPUT_COLUMN: &str = "wulan_input";
+const POSSIBLE_REFERENCES_COLUMN: &str = "wulan_possible_references";
 const OUTPUT_BUFFER_BYTES: usize = 256 * 1024;
 
 fn create_writer<W: Write>(mut output: W, list: &PaymentList) -> Result<csv::Writer<W>> {
@@ -30,47 +34,70 @@ fn format_optional(value: Option<impl ToString>) -> String {
     value.map(|value| value.to_string()).unwrap_or_default()
 }
 
-/// Writes the input's cells, then each row's result.
+/// Names the bytes that results belong to. The letter keeps a spreadsheet from reading a number.
+pub fn format_input_cell(digest: Digest) -> String {
+    format!("x{:.16}", digest.to_string())
+}
+
+/// Writes the input's cells, then each row's result, and then what names the input.
 pub fn write_results(output: impl Write, Report { list, results, .. }: &Report) -> Result<()> {
     let mut writer = create_writer(output, list)?;
+    let mut properties = match &list.source {
+        Source::Csv(CsvIdentity { id, declaration, .. }) => {
+            vec![
+                (LIST_COLUMN, escape_cell(&id.0).into()),
+                (DATE_COLUMN, declaration.date.to_string()),
+            ]
+        }
+        Source::Message(_) => Vec::new(),
+    };
+    properties.push((INPUT_COLUMN, format_input_cell(list.get_input_digest())));
     list.get_header().iter().try_for_each(|name| writer.write_field(&*escape_cell(name)))?;
-    writer.write_record(RESULT_COLUMNS)?;
+    let names = RESULT_COLUMNS.into_iter().chain(properties.iter().map(|&(name, _)| name));
+    let last_name = list.get_possible_references(0).and(Some(POSSIBLE_REFERENCES_COLUMN));
+    writer.write_record(names.chain(last_name))?;
     for (index, (row, result)) in list.rows.iter().zip(results).enumerate() {
         list.list_cells(index).try_for_each(|cell| writer.write_field(&*escape_cell(cell)))?;
-        writer.write_record([
+        let reference = list.get_certain_reference(index).map_or("", Reference::as_str);
+        let cells = [
             &row.line.to_string(),
             &result.status.to_string(),
             &format_optional(result.code),
             &format_optional(result.position.map(|position| position.height)),
             &format_optional(result.position.map(|position| position.index)),
-            &*escape_cell(row.reference.as_str()),
-        ])?;
+            &*escape_cell(reference),
+        ];
+        let values = properties.iter().map(|(_, value)| value.as_str());
+        writer.write_record(
+            cells.into_iter().chain(values).chain(list.get_possible_references(index)),
+        )?;
     }
     Ok(writer.flush()?)
 }
 
-/// A conflict is excluded, because the payment that holds its reference may be an edit of it.
-pub fn is_unpaid(result: &RowResult) -> bool {
-    result.status == RowStatus::Rejected && !result.is_conflict()
-}
-
-/// Writes a payment file of the unpaid rows. Each has a reference that every copy and correction
-/// shares, and the cells are encoded so that a spreadsheet changes none.
-pub fn write_unpaid_rows(
-    output: impl Write,
-    report: &Report,
-    identity: &CsvIdentity,
-) -> Result<()> {
-    let Report { list, results, .. } = report;
-    let indexes = Vec::from_iter((0..results.len()).filter(|&index| is_unpaid(&results[index])));
-    let create_reference = |&index: &usize| {
-        identity.create_retry_reference(&list.rows[index].reference, results[index].is_released())
-    };
-    let references = Vec::from_iter(indexes.iter().map(create_reference));
-    let mut sorted_references = Vec::from_iter(&references);
+/// Names the file of unpaid `rows`. When more rows are rejected, the next file is another list.
+pub fn format_unpaid_id(identity: &CsvIdentity, rows: &[OfferedRow]) -> String {
+    let mut sorted_references = Vec::from_iter(rows.iter().map(|row| &row.reference));
     sorted_references.sort_unstable();
     let suffix = hash_value("unpaid-list", &sorted_references).to_string();
-    let (id, date) = (format!("{}-unpaid-{suffix:.6}", identity.id.0), identity.declaration.date);
+    format!("{}-unpaid-{suffix:.6}", identity.id.0)
+}
+
+/// Names every file of added rows, so that only one of two versions of an added row is paid.
+pub fn format_added_id(identity: &CsvIdentity) -> String {
+    format!("{}-added", identity.id.0)
+}
+
+/// Writes a payment file of `rows` with the list id `id`. Each row has a reference that every copy and
+/// correction shares, and the cells are encoded so that a spreadsheet changes none.
+pub fn write_offered_rows(
+    output: impl Write,
+    list: &PaymentList,
+    identity: &CsvIdentity,
+    id: String,
+    rows: &[OfferedRow],
+) -> Result<()> {
+    let date = identity.declaration.date;
     let mut writer = create_writer(output, list)?;
     for (name, value) in
         [(LIST_NAME, &id), (DATE_NAME, &date.to_string()), (UNPAID_TITLE, &identity.id.0)]
@@ -87,7 +114,7 @@ pub fn write_unpaid_rows(
         writer.write_record([reference])
     };
     write_row(&mut header.iter().map(escape_cell), "reference")?;
-    for (&index, reference) in indexes.iter().zip(&references) {
+    for &OfferedRow { index, ref reference } in rows {
         let encode_cell = |cell: &str| {
             if cell.is_empty() { Cow::from("") } else { encode_text_cell(cell).into() }
         };

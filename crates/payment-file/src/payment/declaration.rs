@@ -1,23 +1,88 @@
 //! Has the ledger bind a CSV's list id and date to its rows, before any row is sent.
 
-use anyhow::{Error, anyhow};
+use anyhow::anyhow;
 use wulan_client::{ClientError, Secret};
-use wulan_types::{ListDeclaration, Operation, PaymentStatus, Rejection, StatusSubject};
+use wulan_types::{
+    BankId, Date, EntryPosition, ListDeclaration, Operation, PaymentStatus, Rejection,
+    StatusSubject,
+};
 
 use super::{Answer, Ledger};
 use crate::RunError;
 use crate::list::{CsvIdentity, PaymentList, Row, Source, hide_reference};
 
-fn describe_conflict(CsvIdentity { id, declaration, .. }: &CsvIdentity) -> Error {
-    anyhow!(
-        "list {:?} of {} has already run with other rows. To continue it, run the unedited file, and correct rejected rows in FILE.unpaid.csv. Use a new list id only if all these rows are further payments",
-        id.0,
-        declaration.date
-    )
+/// The list's id and date are declared with other rows.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "list {id:?} of {date} has already run with other rows{}. To continue it, run the unedited file, and correct rejected rows in FILE.unpaid.csv. Use a new list id only if all these rows are further payments",
+    if *has_derived_references { ", or with another spelling of its id" } else { "" }
+)]
+pub(crate) struct EditedList {
+    id: String,
+    date: Date,
+    has_derived_references: bool,
 }
 
-fn describe_mismatch(identity: &CsvIdentity) -> Error {
+fn describe_conflict(identity: &CsvIdentity) -> anyhow::Error {
+    let &CsvIdentity { ref id, ref declaration, has_derived_references, .. } = identity;
+    EditedList { id: id.0.clone(), date: declaration.date, has_derived_references }.into()
+}
+
+fn describe_mismatch(identity: &CsvIdentity) -> anyhow::Error {
     describe_conflict(identity).context("unless tag.key lacks the key of its first run")
+}
+
+/// What the ledger has of a list's declaration.
+pub(super) enum DeclarationState {
+    /// The list is a message, which has none.
+    Unneeded,
+    Missing(ListDeclaration),
+    Recorded(EntryPosition),
+    /// With the text of [`PaymentList::get_possible_references`] for each derived row.
+    Expired(Vec<String>),
+}
+
+/// Lists the secrets under which the list may have run, first the one of a new list.
+pub(super) async fn list_secrets(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+) -> Result<Vec<Option<Secret>>, ClientError> {
+    let secrets = match identity.has_derived_references {
+        true => ledger.derive_list_secrets(bank, identity.declaration.list_id).await?,
+        false => Vec::new(),
+    };
+    Ok(secrets.into_iter().map(Some).chain([None]).collect())
+}
+
+fn has_record(status: &PaymentStatus) -> bool {
+    ![PaymentStatus::Unused, PaymentStatus::Expired, PaymentStatus::Postdated].contains(status)
+}
+
+/// Returns the rows' statuses under the references of `secret`, or none if no record can exist.
+pub(super) async fn read_derived_statuses(
+    ledger: &impl Ledger,
+    rows: &[Row],
+    secret: Option<Secret>,
+) -> Result<Vec<PaymentStatus>, ClientError> {
+    if let Some(secret) = secret {
+        let create_subject = |index: usize| {
+            let reference = hide_reference(&rows[index].reference, secret);
+            Row { reference, ..rows[index].clone() }.create_subject()
+        };
+        return ledger.read_statuses((0..rows.len()).map(create_subject), 0).await;
+    }
+    let mut statuses = ledger.read_statuses_before_encryption(rows).await?;
+    statuses.truncate(rows.len());
+    // One replica has stated them. A reference with a record is public, so all may be asked about it.
+    let indexes = Vec::from_iter((0..statuses.len()).filter(|&index| has_record(&statuses[index])));
+    let subjects = Vec::from_iter(indexes.iter().map(|&index| rows[index].create_subject()));
+    for (index, status) in
+        indexes.into_iter().zip(ledger.read_statuses(subjects.into_iter(), 0).await?)
+    {
+        statuses[index] = status;
+    }
+    Ok(statuses)
 }
 
 /// Returns for each row whether the ledger knows it under the references of `secret`.
@@ -26,44 +91,30 @@ async fn find_known_rows(
     rows: &[Row],
     secret: Option<Secret>,
 ) -> Result<Vec<bool>, ClientError> {
-    let statuses = match secret {
-        Some(secret) => {
-            let create_subject = |index: usize| {
-                Row {
-                    reference: hide_reference(&rows[index].reference, secret),
-                    ..rows[index].clone()
-                }
-                .create_subject()
-            };
-            ledger.read_statuses((0..rows.len()).map(create_subject), 0).await?
-        }
-        None => ledger.read_statuses_before_encryption(rows).await?,
-    };
-    let absent = [PaymentStatus::Unused, PaymentStatus::Expired, PaymentStatus::Postdated];
-    Ok(statuses.iter().map(|status| !absent.contains(status)).collect())
+    Ok(read_derived_statuses(ledger, rows, secret).await?.iter().map(has_record).collect())
 }
 
-/// Gives a CSV's rows their final references, and returns its declaration if the ledger needs that.
+fn format_possible_references(row: &Row, secrets: &[Option<Secret>]) -> String {
+    let format_reference = |secret: &Option<Secret>| match *secret {
+        Some(secret) => hide_reference(&row.reference, secret).to_string(),
+        None => row.reference.to_string(),
+    };
+    Vec::from_iter(secrets.iter().map(format_reference)).join(" ")
+}
+
+/// Gives a CSV's rows their final references, and returns the state of its declaration.
 /// Fails if the list is declared with other rows.
 ///
 /// Derived references depend on the tag key, or on none before encryption was required. A row keeps
 /// one that the ledger knows. Other rows use the key of the declaration, or else that of a known row.
-pub async fn prepare_declaration(
+pub(super) async fn prepare_declaration(
     ledger: &impl Ledger,
     list: &mut PaymentList,
-) -> Result<Option<ListDeclaration>, RunError> {
-    let (bank, Source::Csv(identity)) = (list.get_bank(), &list.source) else { return Ok(None) };
-    let mut secrets = Vec::new();
-    if identity.has_derived_references {
-        secrets.extend(
-            ledger
-                .derive_list_secrets(bank, identity.declaration.list_id)
-                .await?
-                .into_iter()
-                .map(Some),
-        );
-    }
-    secrets.push(None);
+) -> Result<DeclarationState, RunError> {
+    let (bank, Source::Csv(identity)) = (list.get_bank(), &list.source) else {
+        return Ok(DeclarationState::Unneeded);
+    };
+    let secrets = list_secrets(ledger, bank, identity).await?;
     let mut declarations = Vec::new();
     for &secret in &secrets {
         declarations
@@ -74,11 +125,16 @@ pub async fn prepare_declaration(
     let declared_index =
         statuses.iter().position(|status| matches!(status, PaymentStatus::Settled(_)));
     let index = declared_index.unwrap_or(0);
-    let needs_declaration = match statuses[index] {
-        PaymentStatus::Settled(_) | PaymentStatus::Expired => false,
+    let state = match statuses[index] {
+        PaymentStatus::Settled(position) => Some(DeclarationState::Recorded(position)),
+        PaymentStatus::Expired => {
+            let rows = list.rows.iter().filter(|_| identity.has_derived_references);
+            let texts = rows.map(|row| format_possible_references(row, &secrets));
+            Some(DeclarationState::Expired(texts.collect()))
+        }
         PaymentStatus::Conflict { .. } => Err(describe_conflict(identity))?,
         PaymentStatus::NotComparable => Err(describe_mismatch(identity))?,
-        _ => true,
+        _ => None,
     };
     let mut known_rows = vec![Vec::new(); secrets.len()];
     for other in (0..secrets.len()).filter(|&other| other != index) {
@@ -96,17 +152,18 @@ pub async fn prepare_declaration(
             row.reference = hide_reference(&row.reference, secret);
         }
     }
-    Ok(needs_declaration.then(|| declarations.swap_remove(index)))
+    Ok(state.unwrap_or_else(|| DeclarationState::Missing(declarations.swap_remove(index))))
 }
 
-pub async fn declare_list(
+/// Returns the position of a request that has declared the list.
+pub(super) async fn declare_list(
     ledger: &impl Ledger,
     identity: &CsvIdentity,
     declaration: ListDeclaration,
-) -> Result<(), RunError> {
+) -> Result<EntryPosition, RunError> {
     let operation = Operation::DeclareList(declaration.into());
     match ledger.submit_request(ledger.sign_request(operation, String::new()).await?).await {
-        Answer::Settled { .. } => Ok(()),
+        Answer::Settled { position, .. } => Ok(position),
         Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {
             Err(describe_conflict(identity).into())
         }

@@ -1,20 +1,27 @@
 //! Pays a list through the ledger, without any file.
 
+mod added_rows;
 mod conflicts;
 mod declaration;
 mod ledger;
+mod list_dates;
 mod payer;
 mod plan;
 mod request_window;
 mod row_result;
 mod single;
+mod unpaid_rows;
 
+pub(crate) use self::added_rows::find_added_rows;
+pub(crate) use self::declaration::EditedList;
 pub(crate) use self::ledger::RECEIPT_CHUNK_LENGTH;
 pub use self::ledger::{Answer, ClusterLedger, Ledger};
+pub(crate) use self::list_dates::{ReusedId, record_refusal};
 pub use self::payer::{Progress, StopReason};
 pub use self::plan::{Action, Plan, Report, preview_statuses};
 pub use self::row_result::{Code, RowCounts, RowResult, RowStatus};
 pub use self::single::{find_recorded_result, pay_transaction};
+pub use self::unpaid_rows::{OfferedRow, is_unpaid};
 
 /// How often one run signs a row.
 const MAX_ROUNDS: usize = 3;

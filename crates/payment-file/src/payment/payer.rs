@@ -1,15 +1,16 @@
 //! Keeps a window of requests in flight.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinError, JoinSet};
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use wulan_client::ClientError;
-use wulan_types::{Height, Refusal};
+use wulan_types::{Height, Refusal, Rejection};
 
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::request_window::RequestWindow;
@@ -29,6 +30,11 @@ pub enum Progress {
     Paying {
         finished_count: usize,
         row_count: usize,
+    },
+    /// The run sends the rejected rows again after `delay`, when no earlier request can settle them.
+    WaitingForExpiry {
+        row_count: usize,
+        delay: Duration,
     },
 }
 
@@ -50,8 +56,8 @@ pub enum StopReason {
 struct Completion {
     row_index: usize,
     previous_status: RowStatus,
-    /// With the time of the signature. An error means that nothing was sent.
-    answer: Result<(Instant, Answer), StopReason>,
+    /// With the times of the signature. An error means that nothing was sent.
+    answer: Result<(Range<Instant>, Answer), StopReason>,
 }
 
 pub struct Payer<'a, L> {
@@ -66,12 +72,24 @@ pub struct Payer<'a, L> {
     /// It is closed once there is a `stop_reason`.
     signing_permits: Arc<Semaphore>,
     window: RequestWindow,
+    /// The tasks send the index of each row that is reserved.
+    reservation_sender: mpsc::UnboundedSender<usize>,
+    reservation_receiver: mpsc::UnboundedReceiver<usize>,
+    /// A request that is created from then on executes after every unanswered one has expired, those
+    /// of earlier runs included. It counts in ledger time, which bounds both requests' executions.
+    expired_at: Instant,
+    /// The rows with a rejection that such a request could still overturn. They are unknown.
+    unconfirmed_rows: Vec<usize>,
     /// The time of the latest answer of the ledger.
     answered_at: Instant,
     /// The highest block that has rejected a row.
     rejection_height: Height,
     row_count: usize,
     finished_count: usize,
+}
+
+fn compute_expiry(ledger: &impl Ledger, signed_at: Instant) -> Instant {
+    signed_at + ledger.get_request_validity() + ledger.get_request_lead()
 }
 
 impl<'a, L: Ledger> Payer<'a, L> {
@@ -82,6 +100,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         interrupt: BoxFuture<'a, ()>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Self {
+        let (reservation_sender, reservation_receiver) = mpsc::unbounded_channel();
         Self {
             ledger,
             list,
@@ -92,6 +111,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
             tasks: JoinSet::new(),
             signing_permits: Arc::new(Semaphore::new(SIGNING_CONCURRENCY)),
             window: RequestWindow::new(ledger.get_request_validity()),
+            reservation_sender,
+            reservation_receiver,
+            expired_at: compute_expiry(ledger, Instant::now()),
+            unconfirmed_rows: Vec::new(),
             answered_at: Instant::now(),
             rejection_height: 0,
             row_count: 0,
@@ -99,18 +122,16 @@ impl<'a, L: Ledger> Payer<'a, L> {
         }
     }
 
-    pub async fn pay_rows(mut self) -> Option<StopReason> {
+    /// Also returns the highest block that has rejected a row.
+    pub async fn pay_rows(mut self) -> (Option<StopReason>, Height) {
         let row_indexes = Vec::from_iter(
             (0..self.results.len()).filter(|&index| self.results[index].needs_request()),
         );
         self.row_count = row_indexes.len();
+        self.send_rows(&row_indexes).await;
         for _ in 0..MAX_ROUNDS {
-            for &row_index in &row_indexes {
-                if self.results[row_index].needs_request() && self.wait_for_window().await {
-                    self.start_payment(row_index);
-                }
-            }
-            self.wait_for_results().await;
+            let unconfirmed_rows = self.wait_for_expiry().await;
+            self.send_rows(&unconfirmed_rows).await;
         }
         let indexes = take_conflicts(self.list, self.results, row_indexes);
         if !indexes.is_empty() && !self.is_interrupted() {
@@ -123,8 +144,48 @@ impl<'a, L: Ledger> Payer<'a, L> {
             };
             self.stop_reason = self.stop_reason.or(outcome.err());
         }
-        let is_incomplete = self.results.iter().any(RowResult::needs_request);
-        self.stop_reason.or(is_incomplete.then_some(StopReason::RoundLimit))
+        let is_incomplete =
+            self.results.iter().any(RowResult::needs_request) || !self.unconfirmed_rows.is_empty();
+        (
+            self.stop_reason.or(is_incomplete.then_some(StopReason::RoundLimit)),
+            self.rejection_height,
+        )
+    }
+
+    async fn send_rows(&mut self, row_indexes: &[usize]) {
+        for _ in 0..MAX_ROUNDS {
+            for &index in row_indexes {
+                if self.stop_reason.is_none() && self.results[index].needs_request() {
+                    self.window.queue_row(index, self.list.rows[index].payment.to.bank);
+                }
+            }
+            while let Some(row_index) = self.wait_for_window().await {
+                self.start_payment(row_index);
+            }
+            self.wait_for_results().await;
+        }
+    }
+
+    /// Returns the unconfirmed rows once a further rejection would be final, or none if the run stops.
+    async fn wait_for_expiry(&mut self) -> Vec<usize> {
+        if self.stop_reason.is_some() || self.unconfirmed_rows.is_empty() {
+            return Vec::new();
+        }
+        let (row_count, delay) = (self.unconfirmed_rows.len(), self.expired_at - Instant::now());
+        (self.report_progress)(Progress::WaitingForExpiry { row_count, delay });
+        tokio::select! {
+            biased;
+            () = &mut self.interrupt => {
+                self.interrupt_run();
+                return Vec::new();
+            }
+            () = sleep_until(self.expired_at) => {}
+        }
+        let row_indexes = std::mem::take(&mut self.unconfirmed_rows);
+        for &index in &row_indexes {
+            self.results[index].code = None;
+        }
+        row_indexes
     }
 
     fn stop_run(&mut self, reason: StopReason) {
@@ -146,17 +207,19 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let previous_status =
             std::mem::replace(&mut self.results[row_index].status, RowStatus::Unknown);
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
+        let reservation_sender = self.reservation_sender.clone();
         let payment = async move {
             let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
+            let started_at = Instant::now();
             let signing = ledger.sign_request(row.create_operation(), row.get_remittance().into());
             let request = signing.await.map_err(StopReason::Failed)?;
             drop(permit);
             if permits.is_closed() {
                 return Err(StopReason::Interrupted);
             }
-            Ok((Instant::now(), ledger.submit_request(request).await))
+            let on_reservation = move || _ = reservation_sender.send(row_index);
+            Ok((started_at..Instant::now(), ledger.track_request(request, on_reservation).await))
         };
-        self.window.add_request(row_index);
         self.tasks.spawn(payment.map(move |answer| Completion {
             row_index,
             previous_status,
@@ -164,30 +227,44 @@ impl<'a, L: Ledger> Payer<'a, L> {
         }));
     }
 
-    /// Returns true once another request fits the window, or false if the run has stopped.
-    async fn wait_for_window(&mut self) -> bool {
-        while let Some(completion) = self.tasks.try_join_next() {
-            self.record_completion(completion);
-        }
-        while self.stop_reason.is_none() {
-            let has_capacity = self.window.has_capacity();
-            tokio::select! {
-                biased;
-                () = &mut self.interrupt => self.interrupt_run(),
-                () = std::future::ready(()), if has_capacity => return true,
-                Some(completion) = self.tasks.join_next() => self.record_completion(completion),
+    /// Returns the next row that fits the window, or `None` if all are sent or the run has stopped.
+    async fn wait_for_window(&mut self) -> Option<usize> {
+        loop {
+            self.record_reservations();
+            while let Some(completion) = self.tasks.try_join_next() {
+                self.record_completion(completion);
             }
+            if self.stop_reason.is_none() && (&mut self.interrupt).now_or_never().is_some() {
+                self.interrupt_run();
+            }
+            if self.stop_reason.is_some() || !self.window.has_unsent_rows() {
+                return None;
+            }
+            if let Some(row_index) = self.window.start_next_row() {
+                return Some(row_index);
+            }
+            self.wait_for_event().await;
         }
-        false
+    }
+
+    fn record_reservations(&mut self) {
+        while let Ok(row_index) = self.reservation_receiver.try_recv() {
+            self.window.record_reservation(row_index);
+        }
+    }
+
+    async fn wait_for_event(&mut self) {
+        tokio::select! {
+            biased;
+            () = &mut self.interrupt => self.interrupt_run(),
+            Some(index) = self.reservation_receiver.recv() => self.window.record_reservation(index),
+            Some(completion) = self.tasks.join_next() => self.record_completion(completion),
+        }
     }
 
     async fn wait_for_results(&mut self) {
         while !self.tasks.is_empty() && !self.is_interrupted() {
-            tokio::select! {
-                biased;
-                () = &mut self.interrupt => self.interrupt_run(),
-                Some(completion) = self.tasks.join_next() => self.record_completion(completion),
-            }
+            self.wait_for_event().await;
         }
         let deadline = Instant::now() + DRAIN_TIMEOUT;
         while let Ok(Some(completion)) = timeout_at(deadline, self.tasks.join_next()).await {
@@ -199,9 +276,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
     fn record_completion(&mut self, completion: Result<Completion, JoinError>) {
         let Completion { row_index, previous_status, answer } =
             completion.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
+        self.record_reservations();
         self.window.remove_request(row_index);
         let result = &mut self.results[row_index];
-        let (signed_at, answer) = match answer {
+        let (signing_times, answer) = match answer {
             Ok(answer) => answer,
             Err(reason) => {
                 result.status = previous_status;
@@ -209,10 +287,23 @@ impl<'a, L: Ledger> Payer<'a, L> {
             }
         };
         *result = RowResult::from_answer(answer).unwrap_or(*result);
+        let signed_at = signing_times.end;
+        if matches!(answer, Answer::Unknown) {
+            self.expired_at = self.expired_at.max(compute_expiry(self.ledger, signed_at));
+        }
         match answer {
             Answer::Settled { .. } | Answer::Declined(_) | Answer::Inconclusive(_) => {}
-            Answer::Rejected { height, .. } => {
-                self.rejection_height = self.rejection_height.max(height)
+            Answer::Rejected { height, reason } => {
+                self.rejection_height = self.rejection_height.max(height);
+                let is_recorded = self.list.rows[row_index].terms.is_rejection_final
+                    || reason.is_release()
+                    || reason == Rejection::ReferenceConflict;
+                if !is_recorded && signing_times.start < self.expired_at {
+                    result.status = RowStatus::Unknown;
+                    self.unconfirmed_rows.push(row_index);
+                    self.answered_at = Instant::now();
+                    return;
+                }
             }
             Answer::Refused(reason) => return self.stop_run(StopReason::Refused(reason)),
             // The cluster has answered others since this request expired, so it is only busy.

@@ -1,19 +1,27 @@
 //! Reads what the ledger knows about a list, and pays the remaining rows.
 
 use std::fmt;
-use std::pin::pin;
+use std::time::Duration;
 
 use anyhow::anyhow;
+use futures_util::FutureExt;
 use serde::Serialize;
+use tokio::time::sleep;
 use wulan_client::ClientError;
-use wulan_types::{ListDeclaration, PaymentStatus, StatusSubject};
+use wulan_types::{BankId, ListDeclaration, PaymentStatus, StatusSubject};
 
+use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
-use super::declaration::{declare_list, prepare_declaration};
+use super::declaration::{DeclarationState, declare_list, prepare_declaration};
+use super::list_dates::{find_reused_id, record_refusal};
 use super::payer::{Payer, Progress, StopReason};
-use super::{Ledger, RowResult, RowStatus};
+use super::unpaid_rows::list_unpaid_rows;
+use super::{Ledger, OfferedRow, RowResult, RowStatus};
 use crate::RunError;
-use crate::list::{PaymentList, Row, Source};
+use crate::list::{CsvIdentity, PaymentList, Row, Source};
+
+/// How long an interrupt leaves for the references of the unpaid rows.
+const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What a run would do with a row.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
@@ -46,6 +54,8 @@ pub struct Report {
     /// One for each row.
     pub results: Vec<RowResult>,
     pub stop_reason: Option<StopReason>,
+    /// The rejected rows of a CSV that may be tried again, or why they are not known.
+    pub unpaid_rows: Result<Vec<OfferedRow>, StopReason>,
 }
 
 /// A list with what is known about each row. Creating it sends no request.
@@ -72,16 +82,46 @@ pub async fn preview_statuses(
     ledger.read_statuses((0..rows.len()).map(create_undated_subject), 0).await
 }
 
+/// Declares a new list. Of two lists with one id, the later one then sees the other's declaration.
+async fn start_list(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+    declaration: ListDeclaration,
+) -> Result<(), RunError> {
+    let position = declare_list(ledger, identity, declaration).await?;
+    let Some(error) = find_reused_id(ledger, bank, identity, Some(position)).await? else {
+        return Ok(());
+    };
+    record_refusal(ledger, bank, identity).await?;
+    Err(RunError::Other(error.into()))
+}
+
 impl Plan {
-    /// Fails if `list` is an edited copy of a declared list, or is dated in the ledger's future.
-    pub async fn read_statuses(
+    /// Fails if `list` is an edited or redated copy of a declared list, or is dated in the ledger's
+    /// future. A real run calls [`crate::OutputFiles::read_plan`], which also acts on such a refusal.
+    pub async fn read_statuses(ledger: &impl Ledger, list: PaymentList) -> Result<Self, RunError> {
+        Self::read_or_return_list(ledger, list).await.map_err(|refusal| refusal.0)
+    }
+
+    pub(crate) async fn read_or_return_list(
         ledger: &impl Ledger,
         mut list: PaymentList,
-    ) -> Result<Self, RunError> {
+    ) -> Result<Self, Box<(RunError, PaymentList)>> {
+        match Self::read_results(ledger, &mut list).await {
+            Ok((results, declaration)) => Ok(Self { list, results, declaration }),
+            Err(error) => Err((error, list).into()),
+        }
+    }
+
+    async fn read_results(
+        ledger: &impl Ledger,
+        list: &mut PaymentList,
+    ) -> Result<(Vec<RowResult>, Option<ListDeclaration>), RunError> {
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
         }
-        let declaration = prepare_declaration(ledger, &mut list).await?;
+        let state = prepare_declaration(ledger, list).await?;
         let statuses = ledger.read_statuses(list.rows.iter().map(Row::create_subject), 0).await?;
         if let Some(index) = statuses.iter().position(|&status| status == PaymentStatus::Postdated)
         {
@@ -90,10 +130,37 @@ impl Plan {
                 list.rows[index].line
             ))?;
         }
+        // Release 0.5.0 allowed an id with several dates, and a list that it began must be finished.
+        let has_started = |declared_at| {
+            statuses.iter().any(|own| has_own_record(own) && own.get_position() > Some(declared_at))
+        };
+        let (declaration, declared_at) = match state {
+            DeclarationState::Missing(declaration) => (Some(declaration), None),
+            DeclarationState::Recorded(position) if !has_started(position) => {
+                (None, Some(position))
+            }
+            DeclarationState::Expired(references) if !statuses.iter().any(has_own_record) => {
+                list.possible_references = references;
+                (None, None)
+            }
+            _ => (None, None),
+        };
+        if let Source::Csv(identity) = &list.source
+            && (declaration.is_some() || declared_at.is_some())
+            && let Some(error) =
+                find_reused_id(ledger, list.get_bank(), identity, declared_at).await?
+        {
+            return Err(RunError::Other(error.into()));
+        }
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
-        let conflict_indexes = take_conflicts(&list, &mut results, 0..list.rows.len());
-        resolve_conflicts(ledger, &list, &mut results, &conflict_indexes, 0).await?;
-        Ok(Self { list, results, declaration })
+        let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
+        resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
+        Ok((results, declaration))
+    }
+
+    /// Returns whether the list is a CSV that no run has declared.
+    pub fn is_new_list(&self) -> bool {
+        self.declaration.is_some()
     }
 
     /// Returns the results of a dry run, in which the rows that a real run would pay are `NotSent`.
@@ -121,21 +188,33 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let (Self { list, mut results, declaration }, mut interrupt) = (self, pin!(interrupt));
+        let Self { list, mut results, declaration } = self;
+        let interrupt = interrupt.shared();
+        let (mut stop_reason, mut rejection_height) = (None, 0);
         if let Source::Csv(identity) = &list.source
             && let Some(declaration) = declaration
         {
-            let outcome = tokio::select! {
+            tokio::select! {
                 biased;
-                () = &mut interrupt => None,
-                outcome = declare_list(ledger, identity, declaration) => Some(outcome),
-            };
-            if outcome.transpose()?.is_none() {
-                return Ok(Report { list, results, stop_reason: Some(StopReason::Interrupted) });
+                () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
+                outcome = start_list(ledger, list.get_bank(), identity, declaration) => outcome?,
             }
         }
-        let payer = Payer::new(ledger, &list, &mut results, Box::pin(interrupt), report_progress);
-        let stop_reason = payer.pay_rows().await;
-        Ok(Report { list, results, stop_reason })
+        if stop_reason.is_none() {
+            let interrupt = interrupt.clone().boxed();
+            let payer = Payer::new(ledger, &list, &mut results, interrupt, report_progress);
+            (stop_reason, rejection_height) = payer.pay_rows().await;
+        }
+        let unpaid_rows = match &list.source {
+            Source::Csv(identity) => tokio::select! {
+                biased;
+                rows = list_unpaid_rows(ledger, &list, identity, &results, rejection_height) => {
+                    rows.map_err(StopReason::Failed)
+                }
+                () = interrupt.then(|()| sleep(OFFER_TIMEOUT)) => Err(StopReason::Interrupted),
+            },
+            Source::Message(_) => Ok(Vec::new()),
+        };
+        Ok(Report { list, results, stop_reason, unpaid_rows })
     }
 }

@@ -8,7 +8,7 @@ const CLEAN_MAP: &str = "identifier,account\nAAAADEFF,0-1\nDE8937040044053201300
 
 fn read_map(text: &str) -> Result<AccountMap> {
     let file = tempfile::NamedTempFile::new()?;
-    std::fs::write(&file, text)?;
+    std::fs::write(&file, format!("{text}\n"))?;
     AccountMap::read_file(file.path())
 }
 
@@ -47,4 +47,12 @@ fn a_row_above_the_header_is_not_taken_for_a_title() {
         assert!(message.contains("line 1: a row of data precedes the header"), "{message}");
     }
     assert_eq!(read_map(&format!("Accounts\n{CLEAN_MAP}")).unwrap(), read_map(CLEAN_MAP).unwrap());
+}
+
+#[test]
+fn a_map_that_may_be_cut_inside_an_account_is_refused() {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&file, CLEAN_MAP.trim_end()).unwrap();
+    let message = format!("{:#}", AccountMap::read_file(file.path()).unwrap_err());
+    assert!(message.contains("line 3: it has no line terminator"), "{message}");
 }

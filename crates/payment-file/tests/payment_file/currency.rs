@@ -31,3 +31,21 @@ async fn the_decimals_of_the_amount_format_must_match_the_exponent() {
     assert_eq!(harness.pay_text(text).await, "settled");
     assert_eq!(harness.ledger.compute_paid_total(), 1200);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_currency_above_the_header_must_match_the_ledger() {
+    let mismatch = "line 3: currency is \"USD\", but the ledger's is EUR:2";
+    for (title, expected) in [
+        ("currency,EUR,,", "settled"),
+        ("currency,USD", mismatch),
+        ("Currency: USD", mismatch),
+        (",Currency code;USD", mismatch),
+        ("CCY,USD,checked", mismatch),
+        ("currency,EUR\ncurrency,USD", "line 4: currency is \"USD\", but \"EUR\" on line 3"),
+    ] {
+        let harness = Harness::new();
+        harness.ledger.0.lock().currency = "EUR:2".parse().ok();
+        let text = add_titles("may", &format!("{title}\nfrom,to,amount\n0-1,1-1,5\n"));
+        assert_eq!(harness.pay_text(&text).await, expected);
+    }
+}

@@ -9,8 +9,8 @@ use std::time::Duration;
 use tempfile::TempDir;
 use wulan_payment_file::iso20022::{AccountMap, Message, MessageRules, parse_message};
 use wulan_payment_file::{
-    AmountFormat, CsvOptions, ListOptions, OutputFiles, PaymentList, Plan, Report, RowResult,
-    RowStatus, RunError, read_csv,
+    AmountFormat, CsvOptions, ListOptions, OutputFiles, PaymentList, Report, RowResult, RowStatus,
+    RunError, archive_stale_outputs, check_new_list, read_csv,
 };
 
 use crate::model_ledger::{ModelLedger, START_DATE};
@@ -29,6 +29,7 @@ pub struct Harness {
     pub ignored_column: &'static str,
     /// The account of the creditor's agent in the account map.
     pub creditor_account: &'static str,
+    pub repeated_lists: Vec<String>,
     directory: TempDir,
 }
 
@@ -39,7 +40,14 @@ impl Harness {
 
     pub fn from_ledger(ledger: ModelLedger) -> Self {
         let (amount_format, directory) = (AmountFormat::default(), TempDir::new().unwrap());
-        Self { ledger, amount_format, ignored_column: "note", creditor_account: "1-1", directory }
+        Self {
+            ledger,
+            amount_format,
+            ignored_column: "note",
+            creditor_account: "1-1",
+            repeated_lists: Vec::new(),
+            directory,
+        }
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -80,8 +88,10 @@ impl Harness {
     ) -> Result<Report, RunError> {
         let path = self.get_path("input");
         fs::write(&path, text).unwrap();
+        archive_stale_outputs(&path)?;
         let (list, files) = (self.parse_text(text)?, OutputFiles::lock_path(&path, &|_| {}).await?);
-        let plan = Plan::read_statuses(&self.ledger, list).await?;
+        let plan = files.read_plan(&self.ledger, list).await?;
+        check_new_list(&path, &plan, &self.repeated_lists)?;
         files.archive_outdated_files(&plan)?;
         let report = plan.pay_rows(&self.ledger, interrupt, &|_| {}).await?;
         files.write_files(&report).error.map_or(Ok(report), |error| Err(error.into()))

@@ -171,7 +171,11 @@ async fn a_transaction_without_a_final_result_is_pending() {
         let list = Harness::new().parse_text(&format_payment(DATE, "")).unwrap();
         let (results, mut output) =
             (vec![RowResult { status, ..RowResult::default() }], Vec::new());
-        write_status_report(&mut output, &Report { list, results, stop_reason: None }).unwrap();
+        write_status_report(
+            &mut output,
+            &Report { list, results, stop_reason: None, unpaid_rows: Ok(Vec::new()) },
+        )
+        .unwrap();
         let text = String::from_utf8(output).unwrap();
         assert!(text.contains("<GrpSts>PDNG<") && text.contains("<TxSts>PDNG<"), "{text}");
     }

@@ -31,8 +31,12 @@ pub enum Fault {
 
 pub struct State {
     pub currency: Option<Currency>,
+    /// Confirms each declaration without recording it, as a control for the tests.
+    pub ignores_declarations: bool,
     pub signing_delay: Duration,
     pub admission_interval: Duration,
+    /// How long bank 1 takes to answer its next credits, as if it reserved them.
+    pub answer_delays: VecDeque<Duration>,
     /// Those of the next requests.
     pub faults: VecDeque<Option<Fault>>,
     /// The liar confirms the statuses of a correct replica that is this far behind.
@@ -82,6 +86,12 @@ impl State {
             .unwrap()
     }
 
+    /// Executes `operation` as another program of the bank would.
+    pub fn execute_operation(&mut self, operation: Operation, remittance: &str) -> Answer {
+        let request = self.sign_operation("terminal", operation, remittance);
+        self.execute_request(request)
+    }
+
     pub fn set_frozen(&mut self, number: u32, is_frozen: bool) {
         let action =
             BankAction::SetFrozen { account: AccountId { bank: BankId(0), number }, is_frozen };
@@ -112,6 +122,10 @@ impl State {
         let (height, time) = (self.entries.len() + 1, self.get_time());
         if time > request.id.created_at + VALIDITY.as_micros() as Micros {
             return Answer::Inconclusive(Rejection::Expired);
+        }
+        if self.ignores_declarations && matches!(request.operation, Operation::DeclareList(_)) {
+            let position = EntryPosition { height: height as Height - 1, index: 0 };
+            return Answer::Settled { position, is_repeat: false };
         }
         let entry = execute_block(&mut self.ledger, height, time, &request);
         self.entries.push((time, request, entry.clone()));
@@ -168,8 +182,10 @@ impl ModelLedger {
         let cluster = TestCluster::new(4);
         let state = State {
             currency: None,
+            ignores_declarations: false,
             signing_delay: Duration::ZERO,
             admission_interval: Duration::ZERO,
+            answer_delays: VecDeque::new(),
             faults: VecDeque::new(),
             lag_block_count: 0,
             pruned_height: 0,
@@ -270,6 +286,21 @@ impl Ledger for ModelLedger {
         let delay = self.0.lock().signing_delay;
         sleep(delay).await;
         Ok(self.0.lock().sign_operation("terminal", operation, &remittance))
+    }
+
+    async fn track_request(
+        &self,
+        request: Request,
+        on_reservation: impl FnOnce() + Send,
+    ) -> Answer {
+        let payee = request.operation.get_transfer().map(|(_, to, _)| to.bank);
+        let answer = self.submit_request(request).await;
+        let delay = self.0.lock().answer_delays.pop_front_if(|_| payee == Some(BankId(1)));
+        if let Some(delay) = delay {
+            on_reservation();
+            sleep(delay).await;
+        }
+        answer
     }
 
     async fn submit_request(&self, request: Request) -> Answer {

@@ -8,7 +8,7 @@ use crate::harness::{Harness, add_titles};
 /// Returns a harness whose ledger has the undated payment of `table`, but no declaration of its list.
 async fn pay_undeclared_row(table: &str) -> Harness {
     let harness = Harness::new();
-    let list = harness.parse_text(&add_titles("may", table)).unwrap();
+    let list = harness.parse_text(&add_titles("may", &format!("{table}\n"))).unwrap();
     let row = &list.get_rows()[0];
     let Payment { from, to, amount, ref remittance } = row.payment;
     let transfer = ReferencedTransfer {

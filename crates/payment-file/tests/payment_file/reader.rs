@@ -14,9 +14,9 @@ fn read_file(bytes: impl AsRef<[u8]>, ignored: &[&str], options: &ListOptions) -
     Ok(read_csv(Cursor::new(bytes), &csv_options, options)?.get_rows().to_vec())
 }
 
-/// Reads `table` below two title lines.
+/// Reads `table` below two title lines, and ends its last line.
 fn read_rows(table: impl AsRef<[u8]>, ignored: &[&str], options: &ListOptions) -> Result<Vec<Row>> {
-    read_file([add_titles("may", "").as_bytes(), table.as_ref()].concat(), ignored, options)
+    read_file([add_titles("may", "").as_bytes(), table.as_ref(), b"\n"].concat(), ignored, options)
 }
 
 fn parse_table(bytes: impl AsRef<[u8]>) -> Result<Vec<Row>> {
@@ -172,10 +172,35 @@ fn an_expected_total_detects_every_truncation_that_changes_a_payment() {
         ("from,to,amount,remittance\n0-1,1-1,130,\"a\"\"b\nc\"\n", 0),
     ] {
         let accepted: Vec<_> = (0..text.len())
-            .filter_map(|length| read_rows(&text[..length], &[], &options).ok().map(list_payments))
+            .filter_map(|length| read_file(add_titles("may", &text[..length]), &[], &options).ok())
+            .map(list_payments)
             .collect();
         assert_eq!(accepted, vec![list_payments(parse_rows(text)); accepted_count]);
     }
+}
+
+#[test]
+fn a_file_that_is_cut_inside_a_row_is_refused() {
+    for table in [
+        "from,to,amount\n0-1,1-1,5\n0-1,1-17,125000\n",
+        "from,amount,to\r\n0-1,5,1-1\r\n0-1,125,1-17\r\n",
+        "from,to,amount,reference\n0-1,1-1,5,INV-1\n0-1,1-1,5,INV-17\n",
+        "from,to,amount,remittance\n0-1,1-1,5,\"a\"\n\"0-1\",1-1,5,rent\n",
+    ] {
+        let read_table = |table| read_file(add_titles("may", table), &[], &LIST_OPTIONS);
+        let list_operations =
+            |rows: Vec<Row>| Vec::from_iter(rows.iter().map(Row::create_operation));
+        let complete = list_operations(read_table(table).unwrap());
+        for rows in (0..table.len()).filter_map(|length| read_table(&table[..length]).ok()) {
+            assert!(complete.starts_with(&list_operations(rows)), "{table}");
+        }
+    }
+    let read_amount = |cell: &str| {
+        read_file(add_titles("may", &format!("from,to,amount\n0-1,1-1,{cell}")), &[], &LIST_OPTIONS)
+    };
+    let error = read_amount("125").unwrap_err().to_string();
+    assert!(error.contains("line 4: it has no line terminator") && error.contains("\"125\""));
+    assert_eq!(read_amount("\"125\"").unwrap()[0].payment.amount, 125);
 }
 
 #[test]
@@ -220,7 +245,7 @@ fn a_batch_row_keeps_its_reference_when_the_file_changes() {
     assert_eq!(first[0], "B6d2ec6f401dd283227063e61e-1");
     assert_ne!(first[0], first[1]);
     let edited =
-        "To;From;Amount;Remittance;Note\n1-3;0-1;9;;\n1-2;0-1;7;b;x\n1-1;0-1;5;a;\n1-1;0-1;5;a;";
+        "To;From;Amount;Remittance;Note\n1-3;0-1;9;;\n1-2;0-1;7;b;x\n1-1;0-1;5;a;\n1-1;0-1;5;a;\n";
     assert_eq!(list_references(&parse_rows(edited))[1..], [first[2], first[0], first[1]]);
     let accents = parse_rows("from,to,amount,remittance\n0-1,1-1,5,é a\n0-1,1-1,5,e\u{301}\u{a0}a");
     assert!(accents[1].reference.as_str().ends_with("-2"), "both forms are one payment");
@@ -242,7 +267,7 @@ fn no_formula_survives_any_separator() {
 
 #[test]
 fn a_list_id_that_may_change_unnoticed_is_refused() {
-    let read_id = |id| read_file(add_titles(id, "from,to,amount\n0-1,1-1,5"), &[], &LIST_OPTIONS);
+    let read_id = |id| read_file(add_titles(id, "from,to,amount\n0-1,1-1,5\n"), &[], &LIST_OPTIONS);
     assert!(read_id("löhne 2027").is_ok() && read_id("'2027-01").is_ok());
     assert_eq!(read_id("'may").unwrap()[0].reference, read_id("may").unwrap()[0].reference);
     for id in ["lo\u{308}hne", "\u{feff}löhne", "löhne\u{a0}2027"] {
@@ -259,9 +284,9 @@ fn the_list_id_and_the_date_are_titles_or_columns() {
         let list = read_csv(Cursor::new(text), &CsvOptions::default(), &LIST_OPTIONS);
         list.map(|list| list.get_declaration().cloned()).map_err(|error| format!("{error:#}"))
     };
-    let table = "from,to,amount\n0-1,1-1,5\n0-1,1-1,6";
+    let table = "from,to,amount\n0-1,1-1,5\n0-1,1-1,6\n";
     let expected = read_declaration(&add_titles("may", table)).unwrap();
-    let columns = "List,Date,from,to,amount\nmay,2027-01-10,0-1,1-1,5\nmay,10.1.2027,0-1,1-1,6";
+    let columns = "List,Date,from,to,amount\nmay,2027-01-10,0-1,1-1,5\nmay,10.1.2027,0-1,1-1,6\n";
     for text in [
         &format!("Payroll\nDate: January 10, 2027\n\nList ID:,may,\n{table}"),
         &add_titles("may", &table.replace(',', ";")),

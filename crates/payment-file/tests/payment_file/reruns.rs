@@ -59,12 +59,13 @@ async fn only_one_of_two_concurrent_versions_pays() {
 async fn sorting_or_saving_a_list_again_is_no_edit() {
     for last_column in ["note", "reference"] {
         let harness = Harness::new();
-        let table =
-            format!("from,to,amount,remittance,{last_column}\n0-1,1-1,1,\"rent \",a\n0-1,1-1,2,,b");
+        let table = format!(
+            "from,to,amount,remittance,{last_column}\n0-1,1-1,1,\"rent \",a\n0-1,1-1,2,,b\n"
+        );
         assert_eq!(harness.pay_text(&add_titles("wages", &table)).await, "settled settled");
         let request_count = harness.ledger.0.lock().entries.len();
         let saved = format!(
-            "Date;10.01.2027;;;\r\nList;wages;;;\r\n{last_column};To;From;Amount;Remittance\r\nb;1-1;0-1;2;\r\na;1-1;0-1;1;rent"
+            "Date;10.01.2027;;;\r\nList;wages;;;\r\n{last_column};To;From;Amount;Remittance\r\nb;1-1;0-1;2;\r\na;1-1;0-1;1;rent\r\n"
         );
         assert_eq!(harness.pay_text(&saved).await, "earlier earlier");
         assert_eq!(harness.ledger.0.lock().entries.len(), request_count);
@@ -146,21 +147,19 @@ async fn an_expired_list_is_not_paid_and_keeps_its_earlier_results() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_copy_with_a_later_date_keeps_its_result_beyond_the_first_lifetime() {
-    for (table, expected) in [(REFERENCED, "earlier"), (DERIVED, "reference_conflict")] {
-        let (harness, text) = (Harness::new(), add_titles("wages", table));
-        harness.pay_text(&text).await;
-        let copy = text.replace(START_DATE, "2027-01-16");
-        for number in [2, 3] {
-            advance(6 * ONE_DAY).await;
-            harness.ledger.0.lock().set_frozen(number, true);
-            let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&copy).unwrap());
-            let preview = plan.await.unwrap().preview_results(&harness.ledger).await.unwrap();
-            assert_eq!(format_results(&preview[..1]), expected);
-            assert!(harness.pay_text(&copy).await.starts_with(expected));
-        }
-        assert_eq!(harness.ledger.compute_paid_total(), 10);
+async fn a_later_list_with_the_same_references_keeps_their_results_beyond_the_first_lifetime() {
+    let (harness, text) = (Harness::new(), add_titles("wages", REFERENCED));
+    harness.pay_text(&text).await;
+    let copy = text.replace(START_DATE, "2027-01-16").replace("wages", "open-wages");
+    for number in [2, 3] {
+        advance(6 * ONE_DAY).await;
+        harness.ledger.0.lock().set_frozen(number, true);
+        let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&copy).unwrap());
+        let preview = plan.await.unwrap().preview_results(&harness.ledger).await.unwrap();
+        assert_eq!(format_results(&preview[..1]), "earlier");
+        assert!(harness.pay_text(&copy).await.starts_with("earlier"));
     }
+    assert_eq!(harness.ledger.compute_paid_total(), 10);
 }
 
 #[tokio::test(start_paused = true)]
@@ -175,7 +174,7 @@ async fn a_postdated_list_is_refused_until_its_date() {
 #[tokio::test(start_paused = true)]
 async fn a_killed_run_leaves_no_stale_results_and_a_rerun_completes_it() {
     let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
-    harness.pay_text(&add_titles("earlier", REFERENCED)).await;
+    harness.pay_text(&add_titles("earlier", &REFERENCED.replace(",10,", ",11,"))).await;
     harness.ledger.0.lock().faults =
         [None, Some(Fault::LostReceipt), Some(Fault::LostRequest)].into();
     timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use wulan_payment_file::RowCounts;
+use wulan_payment_file::{RowCounts, RowStatus};
 
 use crate::harness::{Harness, add_titles};
 
@@ -31,4 +31,26 @@ async fn a_run_waits_out_a_rate_limit() {
         harness.pay_text(&format_list(row_count)).await;
         assert_eq!(harness.ledger.compute_paid_total(), row_count as u64);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_payee_delays_no_row_to_another_bank() {
+    let harness = Harness::new();
+    harness.ledger.0.lock().answer_delays = [Duration::from_secs(4)].repeat(1_500).into();
+    let table = format!("from,to,amount\n0-1,2-1,1\n{}0-1,2-2,1\n", "0-1,1-1,1\n".repeat(1_500));
+    let (text, started_at) = (add_titles("may", &table), Instant::now());
+    let report = harness.run_text(&text, sleep(Duration::from_secs(1))).await.unwrap();
+    assert_eq!(report.results[1_501].status, RowStatus::Settled);
+    harness.pay_text(&text).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 1_502);
+    assert!(started_at.elapsed() < Duration::from_secs(20));
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_prompt_answer_does_not_slow_the_rows_of_a_slow_payee() {
+    let harness = Harness::new();
+    let delays = [vec![Duration::ZERO], [Duration::from_secs(4)].repeat(1_500)].concat();
+    harness.ledger.0.lock().answer_delays = delays.into();
+    harness.run_text(&format_list(1_501), sleep(Duration::from_secs(60))).await.unwrap();
+    assert_eq!(harness.ledger.compute_paid_total(), 1_501);
 }

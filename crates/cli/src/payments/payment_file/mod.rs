@@ -14,7 +14,7 @@ use wulan_node::TerminationSignals;
 use wulan_payment_file::iso20022::{AccountMap, read_message};
 use wulan_payment_file::{
     AmountFormat, ClusterLedger, CsvOptions, ListOptions, OutputFiles, OutputPaths, PaymentList,
-    Plan, Progress, RunError, archive_stale_report, read_csv,
+    Plan, Progress, RunError, archive_stale_outputs, check_new_list, read_csv,
 };
 
 use crate::output::{Exit, Printer};
@@ -48,6 +48,10 @@ pub struct FileArguments {
     /// Pay every row whatever this column says. Needed for each filled column that is not sent
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     ignore_column: Vec<String>,
+    /// Pay a new list although the results beside it show equal rows of this other list. The refusal
+    /// names the value
+    #[arg(long, value_name = "ID@DATE", conflicts_with = "from", allow_hyphen_values = true)]
+    repeat_list: Vec<String>,
     /// Finish the CSV that a release before 0.5.0 began, whose results or journal are beside it
     #[arg(long, conflicts_with = "from")]
     continue_old_run: bool,
@@ -57,11 +61,16 @@ pub struct FileArguments {
 }
 
 impl FileArguments {
+    /// Also returns the account map of a message.
     async fn read_list(
         &self,
         path: &Path,
         terminal: &TerminalArguments,
-    ) -> Result<PaymentList, RunError> {
+    ) -> Result<(PaymentList, Option<AccountMap>), RunError> {
+        // The readers say why a path that is no file cannot be paid.
+        if !self.dry_run && path.is_file() {
+            archive_stale_outputs(path)?;
+        }
         let is_xml =
             path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("xml"));
         if !is_xml && self.account_map.is_none() {
@@ -75,19 +84,17 @@ impl FileArguments {
                     client.read_participants(),
                 )
                 .await;
-                return Ok(self.read_csv_file(path, cluster.count_banks())?);
+                return Ok((self.read_csv_file(path, cluster.count_banks())?, None));
             }
-            return Ok(list?);
+            return Ok((list?, None));
         }
         self.check_message_options()?;
-        if !self.dry_run {
-            archive_stale_report(path)?;
-        }
         let account_map =
             self.account_map.as_deref().map(AccountMap::read_file).transpose()?.unwrap_or_default();
         let Terminal { client, cluster, .. } = terminal.create_terminal(None)?;
         let file = File::open(OutputPaths::new(path)?.input).context("cannot open it")?;
-        read_message(&ClusterLedger { client, cluster }, file, &account_map).await
+        let list = read_message(&ClusterLedger { client, cluster }, file, &account_map).await?;
+        Ok((list, Some(account_map)))
     }
 
     fn check_message_options(&self) -> Result<()> {
@@ -96,6 +103,7 @@ impl FileArguments {
             expected_count,
             expected_total,
             ignore_column,
+            repeat_list,
             continue_old_run,
             ..
         } = self;
@@ -104,8 +112,9 @@ impl FileArguments {
                 && expected_count.is_none()
                 && expected_total.is_none()
                 && ignore_column.is_empty()
+                && repeat_list.is_empty()
                 && !continue_old_run,
-            "--amount-format, --expected-count, --expected-total, --ignore-column and --continue-old-run apply only to a CSV"
+            "--amount-format, --expected-count, --expected-total, --ignore-column, --repeat-list and --continue-old-run apply only to a CSV"
         );
         Ok(())
     }
@@ -127,13 +136,17 @@ impl FileArguments {
         read_csv(File::open(path)?, &options, &list_options)
     }
 
-    async fn read_plan(
+    /// Applies what the files beside `path` say about the rows of `plan`.
+    async fn check_plan(
         &self,
         ledger: &ClusterLedger,
         path: &Path,
-        list: PaymentList,
+        mut plan: Plan,
     ) -> Result<Plan, RunError> {
-        let mut plan = Plan::read_statuses(ledger, list).await?;
+        // An earlier release began such a list without declaring it.
+        if !self.continue_old_run {
+            check_new_list(path, &plan, &self.repeat_list)?;
+        }
         let options =
             OldRunOptions { is_confirmed: self.continue_old_run, is_dry_run: self.dry_run };
         continue_old_run(ledger, path, &mut plan, options).await?;
@@ -144,11 +157,12 @@ impl FileArguments {
         &self,
         ledger: ClusterLedger,
         path: &Path,
-        list: PaymentList,
+        (list, account_map): (PaymentList, Option<AccountMap>),
         printer: Printer,
     ) -> Result<Exit, RunError> {
         if self.dry_run {
-            let plan = self.read_plan(&ledger, path, list).await?;
+            let plan = Plan::read_statuses(&ledger, list).await?;
+            let plan = self.check_plan(&ledger, path, plan).await?;
             return Ok(report::print_plan(
                 &plan.list,
                 &plan.preview_results(&ledger).await?,
@@ -158,17 +172,30 @@ impl FileArguments {
         let style = ProgressStyle::with_template("Paying {wide_bar} {human_pos}/{human_len} {eta}")
             .context("invalid progress template")?;
         let bar = ProgressBar::new(0).with_style(style).with_finish(ProgressFinish::AndClear);
-        let report_progress = |progress| match progress {
+        let report_progress = |progress| {
+            match progress {
             Progress::WaitingForLock => printer.print_note("waiting for another run of this file"),
+            Progress::WaitingForExpiry { row_count, delay } => bar.suspend(|| {
+                printer.print_note(&format!(
+                    "{row_count} rejected rows are sent again in {:.0} s, when no earlier request can settle them",
+                    delay.as_secs_f32()
+                ))
+            }),
             Progress::Paying { finished_count, row_count } => {
                 if bar.length() == Some(0) {
                     bar.set_length(row_count as u64);
                 }
                 bar.set_position(finished_count as u64);
             }
+        }
         };
-        let files = OutputFiles::lock_path(path, &report_progress).await?;
-        let plan = self.read_plan(&ledger, path, list).await?;
+        let (files, list) = match &account_map {
+            Some(map) => {
+                OutputFiles::lock_message(&ledger, path, list, map, &report_progress).await?
+            }
+            None => (OutputFiles::lock_path(path, &report_progress).await?, list),
+        };
+        let plan = self.check_plan(&ledger, path, files.read_plan(&ledger, list).await?).await?;
         files.archive_outdated_files(&plan)?;
         let mut signals =
             TerminationSignals::install_handlers().context("cannot install the signal handlers")?;
@@ -188,10 +215,10 @@ pub fn run_file_transfer(
 ) -> Result<Exit> {
     let context = format!("cannot pay {}", path.display());
     let pay_file = async {
-        let list = arguments.read_list(path, terminal_arguments).await?;
+        let input = arguments.read_list(path, terminal_arguments).await?;
         let Terminal { client, cluster, .. } =
-            terminal_arguments.create_terminal(Some(list.get_bank()))?;
-        arguments.pay_list(ClusterLedger { client, cluster }, path, list, printer).await
+            terminal_arguments.create_terminal(Some(input.0.get_bank()))?;
+        arguments.pay_list(ClusterLedger { client, cluster }, path, input, printer).await
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;

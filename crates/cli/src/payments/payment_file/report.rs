@@ -7,8 +7,8 @@ use anyhow::Result;
 use serde::{Serialize, Serializer};
 use serde_json::json;
 use wulan_payment_file::{
-    Action, Code, Payment, PaymentList, Report, Row, RowCounts, RowResult, RowStatus, RunError,
-    WrittenFiles,
+    Action, Code, OfferedRow, Payment, PaymentList, Report, RowCounts, RowResult, RowStatus,
+    RunError, WrittenFiles, is_unpaid,
 };
 use wulan_types::{AccountId, Reference, Rejection};
 
@@ -16,9 +16,14 @@ use crate::output::{Exit, Printer};
 use crate::receipts::RequestResult;
 
 /// Returns a line of advice for each kind of result that needs the user.
-fn format_advice(list: &PaymentList, results: &[RowResult]) -> String {
+fn format_advice(Report { list, results, unpaid_rows, .. }: &Report) -> String {
     let is_message = list.get_declaration().is_none();
-    let get_advice = |result: &RowResult| match (result.status, result.code) {
+    let is_withheld = |index: usize| {
+        let is_listed =
+            |rows: &Vec<OfferedRow>| rows.binary_search_by_key(&index, |row| row.index).is_ok();
+        is_unpaid(&results[index]) && unpaid_rows.as_ref().is_ok_and(|rows| !is_listed(rows))
+    };
+    let get_advice = |(index, result): (usize, &RowResult)| match (result.status, result.code) {
         (RowStatus::Settled, _) => "",
         (RowStatus::Rejected, _) if result.is_conflict() && !is_message => {
             "A row with reference_conflict was not paid, because another payment has its reference. That may be an edit of the row, or come from this list id with another date. Check it with `wulan lookup --reference`.\n"
@@ -26,8 +31,14 @@ fn format_advice(list: &PaymentList, results: &[RowResult]) -> String {
         (RowStatus::Rejected, _) if is_message => {
             "Rejected transactions had no effect, and no delivery pays them. To pay one, give it a new UETR or RtrId.\n"
         }
+        (RowStatus::Rejected, _) if is_withheld(index) => {
+            "A rejected row is not in the file of unpaid rows if its reference was finally rejected in a payment with another date, or in one that cannot be read. That payment may have been made again under a new reference. Use its own file of unpaid rows, or check `wulan statement` before you give the row a new reference.\n"
+        }
         (RowStatus::Rejected, _) => {
             "Rejected rows had no effect. Correct them in the file of unpaid rows, keep their references, and pay that file.\n"
+        }
+        _ if list.get_certain_reference(index).is_none() => {
+            "This list has expired, and may have been paid. Its references depend on the tag key and the spelling of the id in its first run, so wulan_reference is empty. Take them from that run's results, or try each of wulan_possible_references with `wulan find-payment`. If none is found, only `wulan statement` shows that a row is unpaid.\n"
         }
         (_, Some(Code::Rejection(Rejection::PaymentExpired))) => {
             "A payment with payment_expired can no longer be paid, but may have been. Check it with `wulan find-payment` before you send it with a new date, which makes it a new payment.\n"
@@ -42,7 +53,7 @@ fn format_advice(list: &PaymentList, results: &[RowResult]) -> String {
             "A refused or unknown row may be paid. Remove the cause, and run the same command again to continue.\n"
         }
     };
-    BTreeSet::from_iter(results.iter().map(get_advice).filter(|line| !line.is_empty()))
+    BTreeSet::from_iter(results.iter().enumerate().map(get_advice).filter(|line| !line.is_empty()))
         .into_iter()
         .collect()
 }
@@ -97,7 +108,7 @@ pub fn print_summary(report: &Report, files: &WrittenFiles, printer: Printer) ->
     if let Some(reason) = &report.stop_reason {
         text += &format!("Stopped: {reason}.\n");
     }
-    printer.print_result(&value, &(text + &format_advice(&report.list, &report.results)));
+    printer.print_result(&value, &(text + &format_advice(report)));
     exit
 }
 
@@ -111,16 +122,16 @@ struct PlannedPayment<'a> {
     to: AccountId,
     amount: u64,
     remittance: &'a str,
-    reference: &'a Reference,
+    reference: Option<&'a Reference>,
     action: Action,
     #[serde(skip_serializing_if = "Option::is_none")]
     code: Option<Code>,
 }
 
 fn list_payments((list, results): Preview<'_>) -> impl Iterator<Item = PlannedPayment<'_>> + Clone {
-    list.get_rows().iter().zip(results).map(|(row, result)| {
+    list.get_rows().iter().zip(results).enumerate().map(|(index, (row, result))| {
         let (action, code) = (result.status.into(), result.code);
-        let &Row { line, ref reference, .. } = row;
+        let (line, reference) = (row.line, list.get_certain_reference(index));
         let Payment { from, to, amount, ref remittance } = row.payment;
         PlannedPayment { line, from, to, amount, remittance, reference, action, code }
     })
@@ -139,8 +150,9 @@ fn write_payments(plan: Preview) -> io::Result<()> {
             Some(code) => format!("{action} {code}"),
             None => action.to_string(),
         };
+        let reference = reference.map_or("", Reference::as_str);
         let cells: [&dyn ToString; 7] =
-            [&line, &action, &from, &to, &amount, reference, &remittance.escape_debug()];
+            [&line, &action, &from, &to, &amount, &reference, &remittance.escape_debug()];
         cells.map(ToString::to_string)
     };
     let headings = ["Line", "Action", "From", "To", "Minor units", "Reference", "Remittance"];

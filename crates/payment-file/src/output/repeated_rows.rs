@@ -1,0 +1,160 @@
+//! Stops a new list that repeats the rows of another list at its path.
+//!
+//! The ledger cannot tell such a list from further payments. A copy whose id or date was changed
+//! keeps the other of the two.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::path::Path;
+
+use anyhow::{Result, bail};
+use wulan_types::AccountId;
+
+use super::OutputPaths;
+use super::earlier_results::{EarlierResults, fold_text, visit_results};
+use crate::csv_input::REFERENCE_COLUMN;
+use crate::csv_input::sheet::find_columns;
+use crate::list::{CsvIdentity, PaymentList};
+use crate::spreadsheet::{escape_cell, may_be_reformatted};
+use crate::{AmountFormat, Plan};
+
+/// A spreadsheet rounds a number to this many digits.
+const SIGNIFICANT_DIGITS: usize = 15;
+
+/// The accounts, the amount and the folded remittance.
+type PaymentKey = (AccountId, AccountId, u64, String);
+
+/// Returns what a spreadsheet keeps of an own reference, or `None` if it could become any other.
+fn fold_reference(text: &str) -> Option<String> {
+    if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Some(text.trim_start_matches('0').chars().take(SIGNIFICANT_DIGITS).collect());
+    }
+    (!may_be_reformatted(text)).then(|| fold_text(text))
+}
+
+/// The rows that a run would pay, and the latest other list that may have paid each.
+struct Comparison<'a> {
+    list: &'a PaymentList,
+    identity: &'a CsvIdentity,
+    /// The row indexes by their folded references. A derived reference has none.
+    rows: HashMap<PaymentKey, HashMap<Option<String>, Vec<usize>>>,
+    /// The name and the results path of each list that was compared.
+    other_lists: Vec<(String, String)>,
+    /// An index into `other_lists`, by row index.
+    repeats: BTreeMap<usize, usize>,
+}
+
+impl<'a> Comparison<'a> {
+    fn new(list: &'a PaymentList, identity: &'a CsvIdentity) -> Self {
+        let (rows, other_lists, repeats) = Default::default();
+        Self { list, identity, rows, other_lists, repeats }
+    }
+
+    fn index_rows(&mut self, plan: &Plan) {
+        let column = find_columns(self.list.get_header(), "remittance").first().copied();
+        for (index, row) in self.list.rows.iter().enumerate() {
+            if plan.results[index].needs_request() {
+                let text = column.and_then(|column| self.list.list_cells(index).nth(column));
+                let own = &row.payment;
+                let key = (own.from, own.to, own.amount, fold_text(text.unwrap_or_default()));
+                let reference = fold_reference(row.reference.as_str())
+                    .filter(|_| !self.identity.has_derived_references);
+                self.rows.entry(key).or_default().entry(reference).or_default().push(index);
+            }
+        }
+    }
+
+    fn compare_results(&mut self, path: &Path, mut results: EarlierResults) -> Result<()> {
+        let [from, to, amount, remittance, own_reference] =
+            ["from", "to", "amount", "remittance", "reference"]
+                .map(|name| results.find_input_column(name));
+        let [status, reference] =
+            ["status", REFERENCE_COLUMN].map(|name| results.find_result_column(name));
+        let has_same_date = results.date == self.identity.declaration.date;
+        let mut expanded_keys = HashSet::new();
+        let list_index = self.other_lists.len();
+        let name = format!("{}@{}", results.list_id, results.date);
+        self.other_lists.push((name, path.display().to_string()));
+        loop {
+            let get_cell = |column| results.get_cell(column).trim();
+            let accounts = get_cell(from).parse().ok().zip(get_cell(to).parse().ok());
+            let may_be_paid = !["rejected", "not_sent"].contains(&get_cell(status));
+            // That run may have had another format.
+            let digits = get_cell(amount).replace(|symbol: char| !symbol.is_ascii_digit(), "");
+            let amounts = [
+                self.identity.amount_format.parse_amount(get_cell(amount)),
+                AmountFormat::default().parse_amount(&digits),
+            ];
+            let folded = fold_reference(get_cell(own_reference));
+            for amount in amounts.into_iter().flatten().filter(|_| may_be_paid) {
+                let text = fold_text(get_cell(remittance));
+                let Some(key) = accounts.map(|(from, to)| (from, to, amount, text)) else {
+                    continue;
+                };
+                let Some(groups) = self.rows.get(&key) else { continue };
+                let mut names = vec![folded.clone(), None];
+                if folded.is_none() && expanded_keys.insert(key) {
+                    names.extend(groups.keys().cloned());
+                }
+                for name in names {
+                    let Some(indexes) = groups.get(&name) else { continue };
+                    // With one date and one reference, the ledger pays only one of the two rows.
+                    let is_protected = |index: usize| {
+                        let own = escape_cell(self.list.rows[index].reference.as_str());
+                        has_same_date && own == get_cell(reference)
+                    };
+                    // One row of a group shows its repeat, which keeps the work linear.
+                    if let Some(&index) = indexes.first().filter(|&&index| !is_protected(index)) {
+                        self.repeats.insert(index, list_index);
+                    }
+                }
+            }
+            if !results.read_next_row()? {
+                return Ok(());
+            }
+        }
+    }
+}
+
+/// Fails if a row that `plan` would pay may be paid by another list with its id or its date, unless
+/// `repeated_lists` names the latest such list.
+pub(super) fn check_repeated_rows(
+    paths: &OutputPaths,
+    plan: &Plan,
+    identity: &CsvIdentity,
+    repeated_lists: &[String],
+) -> Result<()> {
+    let mut comparison = Comparison::new(&plan.list, identity);
+    visit_results(paths, |path, results| {
+        let has_same_date = results.date == identity.declaration.date;
+        let is_related = match has_same_date {
+            // Offered rows have references that follow from their original list, which has their date.
+            true => !identity.is_offered && results.list_id != escape_cell(&identity.id.0),
+            false => results.has_id_of(identity),
+        };
+        if !is_related {
+            return Ok(());
+        }
+        if comparison.other_lists.is_empty() {
+            comparison.index_rows(plan);
+        }
+        comparison.compare_results(path, results)
+    })?;
+    let Comparison { other_lists, repeats, .. } = comparison;
+    let is_named = |name: &str| repeated_lists.iter().any(|own| fold_text(own) == fold_text(name));
+    let mut lines = BTreeMap::new();
+    for (row_index, list_index) in repeats {
+        let ((name, path), line) = (&other_lists[list_index], plan.list.rows[row_index].line);
+        if !is_named(name) {
+            lines
+                .entry(name)
+                .or_insert_with(|| format!("\n  line {line} is in {path}: --repeat-list {name:?}"));
+        }
+    }
+    if !lines.is_empty() {
+        bail!(
+            "it is a new list, but another list with its id or its date may have paid equal rows. To continue that list, restore its id and date. Only if all equal rows are further payments, pass each option:{}",
+            String::from_iter(lines.into_values())
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,111 @@
+//! Stops a list whose id has already run with another date.
+//!
+//! The ledger binds only the pair of id and date. A redated copy may have other references, if its id is
+//! retyped, its terminal lacks a tag key, or a spreadsheet has rewritten them. Looking up the
+//! declaration of each other date needs none of those.
+
+use wulan_client::ClientError;
+use wulan_types::{
+    BankId, ContentRule, ContentTag, DAY, Date, Digest, EntryPosition, ListDeclaration,
+    MAX_REFERENCE_WINDOW, Operation, PaymentStatus, StatusSubject, hash_value,
+};
+
+use super::Ledger;
+use crate::list::CsvIdentity;
+
+/// The first query covers the default lifetime and the first expired day.
+const FIRST_DAY_COUNT: i16 = 9;
+/// The longest lifetime, with the days that it begins and ends in.
+const MAX_DAY_COUNT: i16 = (MAX_REFERENCE_WINDOW / DAY) as i16 + 2;
+
+/// The id has a declaration or a refusal with `other_date`.
+#[derive(Debug, thiserror::Error)]
+#[error(
+    "list {id:?} of {date} is not paid, because its id {}. To continue that list, run it with its first date. Use a new list id only if all these rows are further payments",
+    if *is_refusal { format!("had run with another date when it was refused for {other_date}") }
+    else { format!("has already run with the date {other_date}") }
+)]
+pub(crate) struct ReusedId {
+    id: String,
+    date: Date,
+    other_date: Date,
+    is_refusal: bool,
+}
+
+fn derive_refusal_id(identity: &CsvIdentity) -> Digest {
+    hash_value("refused-list", &identity.declaration.list_id)
+}
+
+/// Creates a declaration that matches no list's rows.
+async fn create_probe(
+    ledger: &impl Ledger,
+    bank: BankId,
+    list_id: Digest,
+    date: Date,
+) -> Result<ListDeclaration, ClientError> {
+    let rows = ContentTag { rule: ContentRule::LIST_ROWS, digest: Digest::default() };
+    ledger.encrypt_declaration(bank, ListDeclaration { list_id, date, rows }).await
+}
+
+/// Finds what forbids a list that has paid nothing. Of two lists that were declared at the same time,
+/// the one with the lower `declared_at` proceeds.
+pub(crate) async fn find_reused_id(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+    declared_at: Option<EntryPosition>,
+) -> Result<Option<ReusedId>, ClientError> {
+    let ListDeclaration { list_id: own_id, date: own_date, .. } = identity.declaration;
+    let refusal_id = derive_refusal_id(identity);
+    let list_ids = [identity.id.list_digests(), vec![refusal_id]].concat();
+    let is_relevant = |&(list_id, date): &(Digest, Date)| match list_id == refusal_id {
+        true => declared_at.is_none() || date == own_date,
+        false => (list_id, date) != (own_id, own_date),
+    };
+    let (mut days, mut directions) = (0..=FIRST_DAY_COUNT, vec![-1, 1]);
+    while !directions.is_empty() && *days.start() <= MAX_DAY_COUNT {
+        let offsets =
+            days.clone().flat_map(|count| directions.iter().map(move |sign| sign * count));
+        let mut dates = Vec::from_iter(offsets.map(|offset| own_date.add_days(offset)));
+        dates.dedup();
+        let keys = list_ids.iter().flat_map(|&id| dates.iter().map(move |&date| (id, date)));
+        let (keys, mut subjects) = (Vec::from_iter(keys.filter(is_relevant)), Vec::new());
+        for &(list_id, date) in &keys {
+            subjects.push(StatusSubject::List(create_probe(ledger, bank, list_id, date).await?));
+        }
+        let min_height = declared_at.map_or(0, |position| position.height);
+        let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+        for (&(list_id, other_date), status) in keys.iter().zip(statuses) {
+            let is_refusal = list_id == refusal_id;
+            let is_later =
+                declared_at.zip(status.get_position()).is_some_and(|(own, other)| other > own);
+            match status {
+                PaymentStatus::Unused => {}
+                PaymentStatus::Expired => directions.retain(|&sign| sign > 0),
+                PaymentStatus::Postdated => directions.retain(|&sign| sign < 0),
+                _ if is_later && !is_refusal => {}
+                _ => {
+                    let id = identity.id.0.clone();
+                    return Ok(Some(ReusedId { id, date: own_date, other_date, is_refusal }));
+                }
+            }
+        }
+        days = days.end() + 1..=MAX_DAY_COUNT.min(2 * days.end());
+    }
+    Ok(None)
+}
+
+/// Has the ledger remember the refusal for the list's own lifetime. Otherwise a rerun would pay it
+/// once the records of the first date have expired.
+pub(crate) async fn record_refusal(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+) -> Result<(), ClientError> {
+    let date = identity.declaration.date;
+    let marker = create_probe(ledger, bank, derive_refusal_id(identity), date).await?;
+    let request = ledger.sign_request(Operation::DeclareList(marker.into()), String::new()).await?;
+    // The list is refused whatever the answer is, and each rerun records that again.
+    ledger.submit_request(request).await;
+    Ok(())
+}

@@ -1,0 +1,211 @@
+//! Copies of a list whose id or date has changed.
+
+use std::fs;
+
+use tokio::time::advance;
+use wulan_payment_file::Plan;
+use wulan_types::{BankId, ConsortiumAction, DAY, Operation, ReferenceLimits};
+
+use crate::harness::{Harness, ONE_DAY, add_titles};
+use crate::model_ledger::START_DATE;
+
+const DERIVED: &str = "from,to,amount,remittance\n0-1,1-1,10,wages A\n0-1,1-1,20,wages B\n";
+const REFERENCED: &str = "from,to,amount,reference\n0-1,1-1,10,2027-01\n0-1,1-1,20,000556\n";
+const DATE_ERROR: &str = "is not paid, because its id";
+const REPEAT_ERROR: &str = "may have paid equal rows";
+
+fn create_terminal(harness: &Harness, tag_generations: &[u16]) -> Harness {
+    let mut other = Harness::from_ledger(harness.ledger.clone());
+    other.ledger.1 = tag_generations.into();
+    other
+}
+
+async fn advance_days(harness: &Harness, day_count: u32) {
+    advance(day_count * ONE_DAY).await;
+    harness.ledger.0.lock().set_frozen(7, true);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_with_another_date_is_refused_at_any_terminal() {
+    let cases: [(_, _, _, &[u16], &[u16]); _] = [
+        (DERIVED, "wages-ä", "Wages Ä", &[], &[]),
+        (DERIVED, "wages-ä", "'wages-a\u{308}", &[0], &[0]),
+        (DERIVED, "wages A", "wages for A", &[0], &[0]),
+        (REFERENCED, "000556", "556", &[], &[]),
+        (DERIVED, "", "", &[1, 0], &[0]),
+        (DERIVED, "", "", &[0], &[1]),
+        (DERIVED, "", "", &[], &[0]),
+    ];
+    for (table, old_text, new_text, first_keys, second_keys) in cases {
+        for date in ["2027-01-03", "2027-01-09", "2027-01-11"] {
+            let first = create_terminal(&Harness::new(), first_keys);
+            let text = add_titles("wages-ä", table);
+            assert_eq!(first.pay_text(&text).await, "settled settled");
+            advance_days(&first, u32::from(date > START_DATE)).await;
+            let copy = text.replace(old_text, new_text).replace(START_DATE, date);
+            let result = create_terminal(&first, second_keys).pay_text(&copy).await;
+            assert!(result.contains("has already run with the date 2027-01-10"), "{result}");
+            assert_eq!(first.pay_text(&text).await, "earlier earlier");
+            assert_eq!(first.ledger.compute_paid_total(), 30);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_date_of_a_long_lifetime_is_looked_up() {
+    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+    let limits = ReferenceLimits { window_us: 400 * DAY, capacity: 100 };
+    let action = ConsortiumAction::SetReferenceLimits { bank: BankId(0), limits };
+    harness.ledger.0.lock().apply_proposal(action);
+    harness.pay_text(&text).await;
+    advance_days(&harness, 396).await;
+    let copy = text.replace("list,wages", "list,Wages").replace(START_DATE, "2028-02-10");
+    assert!(create_terminal(&harness, &[]).pay_text(&copy).await.contains(DATE_ERROR));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_copy_stays_refused_after_the_first_date_has_expired() {
+    for table in [REFERENCED, DERIVED] {
+        let (harness, text) = (Harness::new(), add_titles("wages", table));
+        harness.pay_text(&text).await;
+        let copy = text.replace(START_DATE, "2027-01-16");
+        for _ in 0..2 {
+            advance_days(&harness, 6).await;
+            let entry_count = harness.ledger.0.lock().entries.len();
+            let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&copy).unwrap());
+            assert!(plan.await.is_err_and(|error| error.to_string().contains(DATE_ERROR)));
+            assert_eq!(harness.ledger.0.lock().entries.len(), entry_count);
+            assert!(create_terminal(&harness, &[]).pay_text(&copy).await.contains(DATE_ERROR));
+        }
+        assert_eq!(harness.ledger.compute_paid_total(), 30);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_of_two_concurrent_dates_ever_pays() {
+    let (first, text) = (Harness::new(), add_titles("wages", DERIVED));
+    let copy = text.replace("list,wages", "list,Wages").replace(START_DATE, "2027-01-09");
+    let second = create_terminal(&first, &[]);
+    first.ledger.0.lock().lag_block_count = 50;
+    for _ in 0..2 {
+        let results = tokio::join!(first.pay_text(&text), second.pay_text(&copy));
+        assert!(results.0.contains(DATE_ERROR) != results.1.contains(DATE_ERROR), "{results:?}");
+        assert_eq!(first.ledger.compute_paid_total(), 30);
+        first.ledger.0.lock().lag_block_count = 0;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_0_5_0_began_under_a_reused_id_is_finished() {
+    let (harness, text) = (Harness::new(), add_titles("daily", DERIVED));
+    harness.pay_text(&text.replace(START_DATE, "2027-01-09").replace("wages", "rent")).await;
+    let list = harness.parse_text(&text).unwrap();
+    let (declaration, row) = (list.get_declaration().unwrap().clone(), &list.get_rows()[0]);
+    harness.ledger.0.lock().execute_operation(Operation::DeclareList(declaration.into()), "");
+    harness.ledger.0.lock().execute_operation(row.create_operation(), row.get_remittance());
+    assert_eq!(harness.pay_text(&text).await, "earlier settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_id_stops_at_the_results_of_equal_rows() {
+    for (table, old_text, new_text) in [
+        (DERIVED, "", ""),
+        (DERIVED, "wages A\n0-1,1-1,20", "Wages  A\n0-1,1-1,21"),
+        (
+            DERIVED,
+            "from,to,amount,remittance\n0-1,1-1,10,wages A\n0-1,1-1,20,wages B",
+            "reference;to;from;amount;remittance\nA;1-1;0-1;10;wages A",
+        ),
+        (REFERENCED, "000556", "556"),
+        (REFERENCED, "2027-01\n", "Jan-27\n"),
+    ] {
+        for id in ["wages-1-b", "wages1"] {
+            let mut harness = Harness::new();
+            harness.pay_text(&add_titles("wages-1", table)).await;
+            harness.pay_text(&add_titles("rent", "from,to,amount\n0-1,1-1,1\n")).await;
+            let copy = add_titles(id, &table.replace(old_text, new_text));
+            harness.repeated_lists = vec![format!("rent@{START_DATE}")];
+            for _ in 0..2 {
+                let result = harness.pay_text(&copy).await;
+                let advice = "input.results.1.csv: --repeat-list \"wages-1@2027-01-10\"";
+                assert!(result.contains(REPEAT_ERROR) && result.ends_with(advice), "{result}");
+            }
+            assert_eq!(harness.ledger.compute_paid_total(), 31);
+            harness.repeated_lists = vec![format!("wages-1@{START_DATE}")];
+            assert!(harness.pay_text(&copy).await.contains("settled"));
+            harness.repeated_lists.clear();
+            assert!(harness.pay_text(&copy).await.starts_with("earlier"));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_date_after_the_lifetime_needs_the_name_of_the_latest_list() {
+    let (mut harness, text) = (Harness::new(), add_titles("wages", REFERENCED));
+    harness.pay_text(&text).await;
+    for [earlier_date, date] in [[START_DATE, "2027-02-10"], ["2027-02-10", "2027-03-10"]] {
+        advance_days(&harness, if earlier_date == START_DATE { 31 } else { 28 }).await;
+        let copy = text.replace(START_DATE, date);
+        assert!(harness.pay_text(&copy).await.contains(REPEAT_ERROR));
+        harness.repeated_lists = vec![format!("wages@{earlier_date}")];
+        assert_eq!(harness.pay_text(&copy).await, "settled settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rows_that_cannot_be_repeats_do_not_stop_a_list() {
+    let harness = Harness::new();
+    let first = "from,to,amount,reference\n0-1,1-1,5,INV-1\n0-1,1-1,6,1001\n0-2,1-1,7,INV-7\n";
+    harness.ledger.0.lock().set_frozen(2, true);
+    assert!(harness.pay_text(&add_titles("first", first)).await.ends_with("account_frozen"));
+    harness.ledger.0.lock().set_frozen(2, false);
+    let second = "from,to,amount,reference\n0-1,1-1,5,INV-1\n0-1,1-1,5,INV-2\n0-1,1-1,6,1002\n0-2,1-1,7,INV-7\n";
+    assert_eq!(
+        harness.pay_text(&add_titles("second", second)).await,
+        "earlier settled settled settled"
+    );
+    harness.pay_text(&add_titles("january", DERIVED)).await;
+    advance_days(&harness, 31).await;
+    let february = add_titles("february", DERIVED).replace(START_DATE, "2027-02-10");
+    assert_eq!(harness.pay_text(&february).await, "settled settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_results_of_0_5_0_count_for_the_day_on_which_they_were_written() {
+    let (harness, path) = (Harness::new(), "input.results.csv");
+    let results = "from,to,amount,remittance,line,status,code,height,index,wulan_reference\n0-1,1-1,10,wages A,4,unknown,,,,H1\n";
+    fs::write(harness.get_path(path), results).unwrap();
+    let noon: jiff::Zoned = jiff::civil::date(2027, 1, 10)
+        .at(12, 0, 0, 0)
+        .to_zoned(jiff::tz::TimeZone::system())
+        .unwrap();
+    fs::File::open(harness.get_path(path)).unwrap().set_modified(noon.timestamp().into()).unwrap();
+    let result = harness.pay_text(&add_titles("wages-2", DERIVED)).await;
+    assert!(result.ends_with("--repeat-list \"@2027-01-10\""), "{result}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refused_edit_offers_its_added_rows_once() {
+    for (table, keys) in [(DERIVED, &[][..]), (DERIVED, &[1, 0]), (REFERENCED, &[0])] {
+        let harness = create_terminal(&Harness::new(), keys);
+        let text = add_titles("wages", table) + "0-1,1-999999,40,x\n";
+        harness.pay_text(&text).await;
+        let appended = text.clone() + "0-1,1-1,100,y\n";
+        let inserted = appended.replace("0-1,1-1,20,", "0-1,1-1,200,z\n0-1,1-1,20,");
+        let other = create_terminal(&harness, keys);
+        let pay_added_rows = async |machine: &Harness, edit: &str| {
+            assert!(machine.pay_text(edit).await.ends_with("input.added.csv"));
+            machine.pay_text(&machine.read_output("added.csv").unwrap()).await
+        };
+        assert_eq!(pay_added_rows(&other, &appended).await, "settled");
+        let retyped = appended.replace(",100,y", ",100,Y");
+        assert!(pay_added_rows(&other, &retyped).await.contains("already run with other rows"));
+        // The first added row is paid, so the file of added rows is an edit too.
+        assert!(pay_added_rows(&harness, &inserted).await.ends_with("input.added.csv"));
+        assert_eq!(harness.pay_text(&harness.read_output("added.csv").unwrap()).await, "settled");
+        let changed = appended.replace(",20,", ",21,");
+        assert!(harness.pay_text(&changed).await.ends_with("further payments"));
+        assert_eq!(harness.read_output("added.csv"), None);
+        assert_eq!(harness.ledger.compute_paid_total(), 330);
+    }
+}
