@@ -24,8 +24,8 @@ GENESIS_PARAMETERS = {
 HEADER = "from,to,amount,reference\n"
 OPTION = "--continue-old-run"
 SETTLED, UNKNOWN = ("settled", ""), ("unknown", "content_not_comparable")
-# Its nonce has the tag of release 0.3.0.
-REQUEST_ID = f"{'0' * 64}:1:13119849889555375209"
+# It has the tag of release 0.3.0.
+NONCE = 13119849889555375209
 
 
 @pytest.fixture
@@ -41,7 +41,8 @@ def write_old_results(path, *rows, sent_at_s=0):
         digest = http_terminal.compute_hash(b"row-reference", reference.encode())
         values = [int.from_bytes(digest[:8], "little"), 0, 0, int(sent_at_s) * 10**6, 0, len(rows)]
         state = "v3_" + "_".join(f"{value:x}" for value in values)
-        cells = ",".join(map(str, [status, code, *(position or ("", "")), REQUEST_ID]))
+        request_id = f"{'0' * 64}:{int(sent_at_s) * 10**6 or 1}:{NONCE}"
+        cells = ",".join(map(str, [status, code, *(position or ("", "")), request_id]))
         checksum = zlib.crc32(f"{cells},{state},".encode())
         lines.append(f"{transfer},{cells},{reference},{state}_{checksum:08x}")
     Path(f"{path}.results.csv").write_text("\n".join(lines))
@@ -90,6 +91,20 @@ def test_a_row_that_may_have_settled_before_the_window_is_not_sent(network, path
     pay_file(network, path, 5, OPTION)
     pay_file(network, shutil.copy(path, path.with_name("copy")), 5)
     assert (list_results(path), network.read_credit("1-4")) == ([UNKNOWN, UNKNOWN, SETTLED], 4)
+
+
+def test_an_unpaid_row_that_a_copy_may_have_paid_before_the_window_is_not_sent(network, path):
+    rows = [("0-1,1-7,1", "U-1", "rejected", "insufficient_funds", (1, 0))]
+    rows.append(("0-1,1-7,2", "U-2", "not_sent", "", None))
+    write_old_results(path, *rows, sent_at_s=time.time() - 9 * 86_400)
+    write_list(path, "unpaid-long-ago", HEADER + "0-1,1-7,1,U-1\n0-1,1-7,2,U-2\n")
+    pay_file(network, path, 5, OPTION)
+    assert (list_results(path), network.read_credit("1-7")) == ([UNKNOWN, UNKNOWN], 0)
+    path, rows = path.with_name("recent"), [("0-1,1-7,4", "U-3", *rows[0][2:])]
+    write_old_results(path, *rows, sent_at_s=time.time())
+    write_list(path, "unpaid-today", HEADER + "0-1,1-7,4,U-3\n")
+    pay_file(network, path, 0, OPTION)
+    assert network.read_credit("1-7") == 4
 
 
 def test_the_history_settles_only_the_rows_that_were_sent_within_its_window(tmp_path):

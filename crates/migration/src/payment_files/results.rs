@@ -2,8 +2,9 @@
 
 use std::collections::{HashMap, HashSet};
 use std::fs::File;
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, bail, ensure};
 use wulan_client::tag_idempotent_nonce;
@@ -29,11 +30,13 @@ pub enum OldStatus {
     Rejected(Rejection),
     /// Requests may have been sent, none before this time if the results show one.
     Pending(Option<Micros>),
+    /// That run did not pay it, but a copy may have, at this time or later.
+    Unpaid(Option<Micros>),
     /// A payment has settled under its reference, and may or may not be the row's.
     Ambiguous,
 }
 
-/// A row that is or may be paid, or whose rejection is final.
+/// A row of the results.
 #[derive(Debug)]
 pub struct Record {
     pub reference_hash: u64,
@@ -48,7 +51,7 @@ pub struct Record {
 #[derive(Default)]
 pub struct OldResults {
     pub records: Vec<Record>,
-    /// Those of all rows, also of the ones without a record.
+    /// Those of all records.
     pub reference_hashes: HashSet<u64>,
     /// Whether release 0.1.0 wrote them. It sent no references, and its journal has the payments.
     pub needs_journal: bool,
@@ -82,20 +85,22 @@ fn parse_status(
     [status, code, height, index, _]: [&str; 5],
     state: Option<&State>,
     is_final: impl Fn(Rejection) -> bool,
-) -> Result<Option<OldStatus>> {
+) -> Result<OldStatus> {
     let position = height.parse().ok().zip(index.parse().ok());
     Ok(match (status, position.map(|(height, index)| EntryPosition { height, index })) {
-        ("settled", Some(position)) => Some(OldStatus::Settled(position)),
-        ("rejected", _) if code == "batch_conflict" => Some(OldStatus::Ambiguous),
+        ("settled", Some(position)) => OldStatus::Settled(position),
+        ("rejected", _) if code == "batch_conflict" => OldStatus::Ambiguous,
         ("rejected", _) => {
             let reason = serde_json::from_value(code.into()).ok();
-            reason.filter(|&reason| is_final(reason)).map(OldStatus::Rejected)
+            reason
+                .filter(|&reason| is_final(reason))
+                .map_or(OldStatus::Unpaid(None), OldStatus::Rejected)
         }
         // Release 0.2.0 wrote `not_sent` even if an earlier run had sent the row.
-        ("not_sent", _) if state.is_some() => None,
-        ("unknown" | "refused", Some(_)) => Some(OldStatus::Ambiguous),
+        ("not_sent", _) if state.is_some() => OldStatus::Unpaid(None),
+        ("unknown" | "refused", Some(_)) => OldStatus::Ambiguous,
         ("unknown" | "refused" | "not_sent", None) => {
-            Some(OldStatus::Pending(state.map(|state| state.first_sent_at)))
+            OldStatus::Pending(state.map(|state| state.first_sent_at))
         }
         _ => bail!("status {status:?} with height {height:?} and index {index:?} is no result"),
     })
@@ -114,13 +119,24 @@ impl OldResults {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(false),
             result => result.with_context(describe_failure)?,
         };
-        let Ok(sheet) = Sheet::read_header(file, &RESULT_COLUMNS[4..5], |_| false) else {
-            return Ok(false);
+        let modified_at =
+            file.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
+        let sheet = match Sheet::read_header(file, &RESULT_COLUMNS[4..5], |_| false) {
+            Err(error) if !error.is::<io::Error>() => return Ok(false),
+            result => result.with_context(describe_failure)?,
         };
-        self.read_records(sheet, is_message).with_context(describe_failure).map(|()| true)
+        self.read_records(sheet, is_message, modified_at.as_micros() as Micros)
+            .with_context(describe_failure)
+            .map(|()| true)
     }
 
-    fn read_records(&mut self, mut sheet: Sheet<File>, is_message: bool) -> Result<()> {
+    /// `first_run_time` is the time at which the file was written, unless a row shows an earlier one.
+    fn read_records(
+        &mut self,
+        mut sheet: Sheet<File>,
+        is_message: bool,
+        mut first_run_time: Micros,
+    ) -> Result<()> {
         sheet.allow_escaped_rows();
         let has_sorted_header =
             sheet.titles.iter().any(|row| row.cells.len() == sheet.header.len());
@@ -168,15 +184,16 @@ impl OldResults {
                 let reference_hash = (state.as_ref())
                     .map_or_else(|| hash_reference(reference), |state| state.reference_hash);
                 self.reference_hashes.insert(reference_hash);
-                self.records.extend(parse_status(cells, state.as_ref(), is_final)?.map(|status| {
-                    Record {
-                        reference_hash,
-                        status,
-                        is_retained,
-                        reference_cell: reference.into(),
-                        transfer_cells: transfer_columns.map(|column| get_cell(column).into()),
-                    }
-                }));
+                let sent_at =
+                    state.as_ref().map(|state| state.first_sent_at).filter(|&time| time > 0);
+                first_run_time = sent_at.map_or(first_run_time, |time| time.min(first_run_time));
+                self.records.push(Record {
+                    reference_hash,
+                    status: parse_status(cells, state.as_ref(), is_final)?,
+                    is_retained,
+                    reference_cell: reference.into(),
+                    transfer_cells: transfer_columns.map(|column| get_cell(column).into()),
+                });
                 anyhow::Ok(())
             };
             parse_row().with_context(|| format!("line {}", row.line))?;
@@ -184,8 +201,12 @@ impl OldResults {
         let expected_count = expected_count.unwrap_or(row_count.max(1));
         ensure!(row_count == expected_count, "it has {row_count} rows, expected {expected_count}");
         for record in &mut self.records {
-            if record.status == OldStatus::Pending(None) {
-                record.status = OldStatus::Pending(first_request_time);
+            match &mut record.status {
+                OldStatus::Pending(time @ None) => *time = first_request_time,
+                OldStatus::Unpaid(time @ None) => {
+                    *time = first_request_time.into_iter().chain([first_run_time]).min();
+                }
+                _ => {}
             }
         }
         Ok(())

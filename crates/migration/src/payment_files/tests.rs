@@ -32,7 +32,8 @@ fn the_results_of_each_format_give_their_payments_and_final_rejections() {
     let results = read_sample("version-1/references.csv");
     assert!(results.needs_journal && results.records.is_empty());
     assert!(results.journal_references.values().any(|&hash| hash == hash_reference("=b")));
-    let records = read_sample("version-2/references.csv").records;
+    let mut records = read_sample("version-2/references.csv").records;
+    records.retain(|record| !matches!(record.status, OldStatus::Unpaid(Some(_))));
     let expected = [("000555", 0), ("=b", 1)].map(|(reference, index)| {
         (hash_reference(reference), OldStatus::Settled(EntryPosition { height: 5, index }))
     });
@@ -58,7 +59,7 @@ fn a_list_id_derives_the_references_of_that_batch_id() {
         wulan_payment_file::read_csv(std::io::Cursor::new(text), &options, &list_options).unwrap();
     let expected =
         read_sample("version-2/batch.csv").records.into_iter().map(|record| record.reference_cell);
-    assert!(list.get_rows()[..3].iter().map(|row| row.reference.to_string()).eq(expected));
+    assert!(list.get_rows().iter().map(|row| row.reference.to_string()).eq(expected));
 }
 
 #[test]

@@ -139,7 +139,8 @@ impl<'a> Verdicts<'a> {
             match row_indexes.get(&record.reference_hash) {
                 Some(&index) if self.plan.results[index].status == RowStatus::Settled => {}
                 Some(&index) => matches.push((index, record)),
-                None if record.is_retained || matches!(record.status, OldStatus::Rejected(_)) => {}
+                None if record.is_retained
+                    || matches!(record.status, OldStatus::Rejected(_) | OldStatus::Unpaid(_)) => {}
                 None => {
                     let Record { transfer_cells: [from, to, amount], reference_cell, .. } = record;
                     self.unmatched_payment.get_or_insert_with(|| {
@@ -154,7 +155,9 @@ impl<'a> Verdicts<'a> {
                 OldStatus::Settled(position) => {
                     claims.push((index, position, Evidence::Record(record)))
                 }
-                OldStatus::Pending(sent_at) => pending_rows.push((index, sent_at)),
+                OldStatus::Pending(sent_at) | OldStatus::Unpaid(sent_at) => {
+                    pending_rows.push((index, sent_at))
+                }
                 OldStatus::Rejected(_) | OldStatus::Ambiguous => {}
             }
         }
