@@ -94,7 +94,9 @@ fn add_blocks_until(path: &Path, description: &str, mut condition: impl FnMut() 
 /// Returns once only the running archive of bank 0 has block `height`, and pruning has ended.
 pub fn archive_and_prune(path: &Path, height: Height) {
     add_blocks_until(path, "the block is archived", || {
-        read_result(path, "archive status")["archived_heights"][0]["end"].as_u64() >= Some(height)
+        // Segments are uploaded in any order, and the pruning below does not wait for them.
+        let run = &read_result(path, "archive status")["archived_heights"][0];
+        run["start"] == 1 && run["end"].as_u64() >= Some(height)
     });
     prune_history(path, height);
 }
