@@ -2,6 +2,7 @@
 
 With --new, the script upgrades the cluster with real processes and checks the result.
 With --sample, it writes the archive that crates/cli/tests/upgrade reads.
+From release 0.5.0, it upgrades one member at a time instead, and needs the Python package.
 """
 
 import argparse
@@ -11,6 +12,7 @@ import random
 import re
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from collections.abc import Callable
@@ -472,6 +474,11 @@ def main() -> None:
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         old = Cluster(arguments.old, directory, cleanup)
+        if old.is_current:
+            sys.path.append(str(Path(__file__).parents[1]))
+            from tests.history.release_5 import check_release
+
+            return check_release(old.binary, arguments.new, arguments.sample, directory)
         create_homes(old)
         amounts = range(1, arguments.row_count + 1)
         kill_under_load(old, create_history(old, arguments.protocol), amounts)

@@ -30,5 +30,7 @@ pub use statistics::{HistoryHealth, StorageStatistics};
 pub use storage::Storage;
 pub use store::Store;
 
-/// The version of the disk format that this crate reads and writes.
-pub const FORMAT_VERSION: u32 = 5;
+/// The earliest version of the disk format that this crate reads and writes.
+pub const BASE_FORMAT_VERSION: u32 = 5;
+/// The latest one. A directory gets it with the rules of that version, whose snapshots have new items.
+pub const FORMAT_VERSION: u32 = 6;

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use wulan_types::{Digest, Height, Micros, ReplicaId, encode};
+use wulan_types::{Digest, Height, Micros, ReplicaId, RulesVersion, encode};
 
 use crate::error::{PathContext, create_data_error};
 use crate::file_system::{FileSystem, OpenMode, PAGE_BYTES, allow_missing, is_space_error};
 use crate::layout::LogFileId;
 use crate::log_damage::LogDamage;
-use crate::{FORMAT_VERSION, StorageError};
+use crate::{BASE_FORMAT_VERSION, FORMAT_VERSION, StorageError};
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
 const CRC_BYTES: usize = 4;
@@ -43,6 +43,9 @@ pub(crate) struct ScrubProgress {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Manifest {
+    /// It precedes the encoding. Zero stands for [`BASE_FORMAT_VERSION`].
+    #[borsh(skip)]
+    pub format_version: u32,
     pub cluster_id: Digest,
     pub secret: Digest,
     /// The member whose votes and shares the directory holds.
@@ -77,7 +80,9 @@ impl Manifest {
         // The copies of other format versions may be longer than a page.
         let halves = <[_; 2]>::from(bytes.split_at(bytes.len() / 2));
         match bytes.chunks(PAGE_BYTES).chain(halves).find_map(parse_copy) {
-            Some((FORMAT_VERSION, mut body)) => Ok(Self::deserialize(&mut body).with_path(&path)?),
+            Some((format_version @ BASE_FORMAT_VERSION..=FORMAT_VERSION, mut body)) => {
+                Ok(Self { format_version, ..Self::deserialize(&mut body).with_path(&path)? })
+            }
             Some((found, _)) => Err(StorageError::UnsupportedVersion { path, found }),
             None if unreadable_end.flatten().is_some() => {
                 Ok(Err(rustix::io::Errno::IO).with_path(&path)?)
@@ -87,7 +92,7 @@ impl Manifest {
     }
 
     fn encode_copy(&self) -> io::Result<Vec<u8>> {
-        let mut copy = encode(&(MAGIC, FORMAT_VERSION, self));
+        let mut copy = encode(&(MAGIC, self.format_version.max(BASE_FORMAT_VERSION), self));
         if copy.len() > PAGE_BYTES - CRC_BYTES {
             return Err(create_data_error(format!(
                 "a manifest of {} bytes exceeds a page",
@@ -160,6 +165,15 @@ impl ManifestFile {
         }
         tracing::error!(path = %self.path.display(), "the manifest is damaged, and is written again");
         self.write_file(&manifest)
+    }
+
+    /// Makes the releases that lack `rules_version` refuse the directory. Their archive processes exit.
+    pub fn require_rules_version(&self, rules_version: RulesVersion) -> io::Result<()> {
+        let version = FORMAT_VERSION.min(rules_version.into());
+        if version <= self.manifest.lock().format_version.max(BASE_FORMAT_VERSION) {
+            return Ok(());
+        }
+        self.save_change(|manifest| manifest.format_version = version)
     }
 
     /// Makes a change that may be lost. The next [`Self::save_change`] stores it.

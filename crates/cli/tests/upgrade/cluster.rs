@@ -19,8 +19,8 @@ use wulan_node::Home;
 use wulan_replica::{
     Action, Core, Event, PeerMessage, Recovery, Replica, ReplicaStatus, Setup, TransferRequest,
 };
-use wulan_storage::history::{HistoryStore, LegacyHistory};
-use wulan_storage::{Log, Storage};
+use wulan_storage::history::{HistoryReader, HistoryStore, LegacyHistory};
+use wulan_storage::{HistoryDirectory, Log, Storage};
 use wulan_types::*;
 
 use crate::Sample;
@@ -115,8 +115,13 @@ impl Cluster {
             receipts: BTreeMap::new(),
             answer: None,
         };
-        cluster.clock_offset_us =
-            cluster.read_legacy_history(0).last().unwrap().header.ledger_time + SECOND;
+        let last_block = if sample.version < BASE_RULES_VERSION {
+            cluster.read_legacy_history(0).pop().unwrap()
+        } else {
+            let history = HistoryDirectory::open(&cluster.get_data_path(0)).unwrap();
+            history.read_block(sample.certified_height).unwrap().0
+        };
+        cluster.clock_offset_us = last_block.header.ledger_time + SECOND;
         cluster
     }
 

@@ -125,6 +125,12 @@ impl LogWriter {
     }
 
     fn push_record(&mut self, record: &Record) -> io::Result<()> {
+        if let Record::Block(block) = record
+            && let Some(record) = block.decision.get_record()
+        {
+            let version = record.decision.configuration.rules_version;
+            self.storage.manifest.require_rules_version(version)?;
+        }
         let (kind, payload) = encode_record(record);
         let offset = self.active.group.push_frame(kind, payload.clone())?;
         let location = Location { file: self.active.file_id, offset };

@@ -35,7 +35,7 @@ fn the_stored_segment_of_version_5_is_valid() {
 
 #[test]
 fn refuses_another_version() {
-    for version in [FORMAT_VERSION - 1, FORMAT_VERSION + 1] {
+    for version in [wulan_storage::BASE_FORMAT_VERSION - 1, FORMAT_VERSION + 1] {
         let directory = tempdir().unwrap();
         let mut copy = [&b"WULANLOG"[..], &version.to_le_bytes()].concat();
         copy.extend(crc32fast::hash(&copy).to_le_bytes());
