@@ -7,6 +7,7 @@ use wulan_types::{
 use crate::limits::{increment_count, require_condition};
 use crate::operations::MAX_ENROLLED_KEYS;
 use crate::state::{Authority, Role, State, Undo};
+use crate::used_approvals::MAX_USED_APPROVALS;
 
 impl State {
     pub fn is_admin_barred(&self, bank: BankId) -> bool {
@@ -36,12 +37,16 @@ impl State {
         let current = self
             .find_authority(&enrolment.terminal)
             .filter(|old| (old.bank, old.role) == (bank, Role::Terminal));
+        // The agent moves money whatever its permissions are.
+        let is_agent =
+            self.totals.settlement_agent.agent.map(|own| own.key) == Some(enrolment.terminal);
+        let revives_agent = self.rules.enforces_second_key && is_agent && current.is_none();
         let current = current
             .map_or(Permissions { max_amount: 0, ..Permissions::UNRESTRICTED }, |old| {
                 old.permissions
             });
         let needs_approval = self.is_admin_barred(bank)
-            && permissions.unwrap_or_default().permits_more_payments(current);
+            && (revives_agent || permissions.unwrap_or_default().permits_more_payments(current));
         require_condition(!needs_approval, Rejection::InsufficientApprovals)?;
         self.enrol_terminal(bank, enrolment, permissions)
     }
@@ -53,29 +58,44 @@ impl State {
         bank: BankId,
         approved: &ApprovedEnrolment,
     ) -> Result<Undo, Rejection> {
-        let digest =
-            self.find_unused_approval(bank, approved).ok_or(Rejection::InsufficientApprovals)?;
+        let digest = self.check_approval(bank, approved)?;
+        let undo = self.enrol_terminal(bank, approved.enrolment, Some(approved.permissions))?;
+        self.consume_approval(approved, digest);
+        Ok(undo)
+    }
+
+    /// Returns the digest of `approved`, if it can be used for `bank`.
+    pub fn check_approval(
+        &self,
+        bank: BankId,
+        approved: &ApprovedEnrolment,
+    ) -> Result<Digest, Rejection> {
+        let (check, used) = (approved.create_check(&self.cluster_id), &self.totals.used_approvals);
+        let is_unused = self.applied_proposals.find_row(&check.digest).is_none()
+            && used.approvers.get(&(approved.expires_at, check.digest)).is_none();
+        require_condition(
+            self.find_approver(bank) == Some(check.key) && is_unused,
+            Rejection::InsufficientApprovals,
+        )?;
         require_condition(
             self.totals.ledger_time <= approved.expires_at,
             Rejection::ProposalExpired,
         )?;
-        let undo = self.enrol_terminal(bank, approved.enrolment, Some(approved.permissions))?;
-        self.record_applied_digest(digest);
-        Ok(undo)
+        let has_capacity = used.count_approvals(&check.key) < MAX_USED_APPROVALS;
+        require_condition(has_capacity, Rejection::LimitReached).map(|()| check.digest)
     }
 
-    /// Returns the digest of `approved`, if the approver of `bank` has signed it and it is unused.
-    pub fn find_unused_approval(
-        &self,
-        bank: BankId,
-        approved: &ApprovedEnrolment,
-    ) -> Option<Digest> {
-        let check = approved.create_check(&self.cluster_id);
-        let is_unused = self.applied_proposals.find_row(&check.digest).is_none();
-        (self.find_approver(bank) == Some(check.key) && is_unused).then_some(check.digest)
+    /// `digest` is the result of [`Self::check_approval`].
+    pub fn consume_approval(&mut self, approved: &ApprovedEnrolment, digest: Digest) {
+        if self.rules.expires_used_approvals {
+            let key = (approved.expires_at, digest);
+            self.totals.used_approvals.insert_approval(key, approved.approval.key);
+        } else {
+            self.record_applied_digest(digest);
+        }
     }
 
-    /// Uses up a proposal or an approval.
+    /// Uses up a proposal or an approval for ever.
     pub fn record_applied_digest(&mut self, digest: Digest) {
         self.undo_log.push(Undo::Proposal(self.applied_proposals.set_value(digest, ())));
     }

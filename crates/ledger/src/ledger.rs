@@ -6,9 +6,9 @@ use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 use wulan_types::{
-    Access, AccountId, BankId, CompactRequest, Day, Digest, Entry, EntryPosition, Genesis, Height,
-    Lifetime, Micros, Operation, Outcome, PageScope, Parameters, Participants, ProtocolRules,
-    PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
+    Access, AccountId, BankId, BarredBank, CompactRequest, Day, Digest, Entry, EntryPosition,
+    Genesis, Height, Lifetime, Micros, Operation, Outcome, PageScope, Parameters, Participants,
+    ProtocolRules, PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
@@ -195,6 +195,7 @@ impl Ledger {
         let ledger_time = ledger_time.max(previous_totals.ledger_time);
         self.state.totals.ledger_time = ledger_time;
         self.state.prune_returned_amounts();
+        self.state.totals.used_approvals.prune_approvals(ledger_time);
         self.state.advance_retention_horizons(previous_totals.ledger_time);
         self.state.undo_log.reserve(3 * requests.len());
         let mut entries = Vec::with_capacity(requests.len());
@@ -433,6 +434,13 @@ impl Ledger {
     pub fn get_participants(&self) -> &Arc<Participants> {
         let oldest = self.uncommitted_blocks.front();
         &oldest.map_or(&self.state.totals, |block| &block.previous_totals).participants
+    }
+
+    pub fn list_barred_banks(&self) -> Vec<BarredBank> {
+        let banks = BankId::list_first(self.state.totals.banks.len());
+        (banks.filter(|&bank| self.state.is_admin_barred(bank)))
+            .map(|bank| BarredBank { bank, approver: self.state.find_approver(bank) })
+            .collect()
     }
 
     /// Returns whether `account` exists.

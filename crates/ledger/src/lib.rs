@@ -30,6 +30,7 @@ mod returns;
 mod snapshot;
 mod snapshot_chunk;
 mod state;
+mod used_approvals;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
@@ -48,3 +49,4 @@ pub use reservations::{MAX_OPEN_RESERVATIONS, MAX_TIMEOUTS_PER_BLOCK, Reservatio
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};
 pub use snapshot::{Item as SnapshotItem, LedgerPages, LedgerSnapshot, encode_snapshot_items};
 pub use snapshot_chunk::SnapshotChunk;
+pub use used_approvals::MAX_USED_APPROVALS;

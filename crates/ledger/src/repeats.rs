@@ -2,7 +2,7 @@
 
 use wulan_types::{
     ApprovedEnrolment, BankAction, BankId, CompactRequest, ConsortiumAction, ConsortiumProposal,
-    Enrolment, Operation, Outcome, Permissions, Signable,
+    Enrolment, Operation, Outcome, Permissions, Rejection, Signable,
 };
 
 use crate::accounts::pack_account;
@@ -20,14 +20,17 @@ impl State {
             Operation::Bank(action) | Operation::RenewedBank(action, _)
                 if role == Role::Admin && self.is_bank_action_in_effect(bank, action) =>
             {
-                // The admin gets a confirmation, which no older request may undo.
-                _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
                 if let BankAction::EnrolApproved(approved) = &**action
                     && self.rules.consumes_repeated_approvals
-                    && let Some(digest) = self.find_unused_approval(bank, approved)
                 {
-                    self.record_applied_digest(digest);
+                    match self.check_approval(bank, approved) {
+                        Ok(digest) => self.consume_approval(approved, digest),
+                        Err(Rejection::LimitReached) => return None,
+                        Err(_) => {}
+                    }
                 }
+                // The admin gets a confirmation, which no older request may undo.
+                _ = self.write_setting(operation.get_setting_write(id), |_| Ok(()));
                 true
             }
             Operation::Consortium(request) => self.is_proposal_applied(&request.proposal),

@@ -29,6 +29,7 @@ use crate::reservations::Reservation;
 use crate::returns::{ReturnItem, iterate_return_items};
 use crate::snapshot_chunk::{MAX_ENCODED_CHUNK_BYTES, SnapshotChunk};
 use crate::state::{Authority, Totals};
+use crate::used_approvals::ApprovalKey;
 
 /// Exceeds the largest item, which is the totals of 128 banks.
 const MAX_ITEM_BYTES: usize = 8 * 1024;
@@ -70,6 +71,8 @@ pub enum Item {
     AlertRules(BankId, Vec<WatchedRule>),
     /// Only snapshots from rules version 6 on have it.
     OpeningCaps(Arc<[Option<u64>]>),
+    /// Likewise. It has the approver.
+    UsedApproval(ApprovalKey, PublicKey),
 }
 
 /// Packs `items` into chunks.
@@ -182,6 +185,10 @@ impl LedgerSnapshot {
         .chain(self.enrolment_times.iterate_rows().map(|row| Item::EnrolmentTime(row.0, row.1)))
         .chain(self.setting_times.iterate_rows().map(|row| Item::SettingTime(row.0, row.1)))
         .chain(self.approvers.iterate_rows().map(|(bank, key)| Item::Approver(bank, key)))
+        .chain(
+            (self.totals.used_approvals.approvers.into_iter())
+                .map(|(&key, &approver)| Item::UsedApproval(key, approver)),
+        )
         .chain(balances)
         .chain(layer_counts.map(Item::LayerCounts))
         .chain(self.pages.references.iterate_items(&self.totals, &self.keys).map(Item::Reference))
@@ -360,6 +367,9 @@ impl Ledger {
             Item::Calendar(calendar) => state.totals.calendar = calendar,
             Item::AlertRules(bank, rules) => {
                 Arc::make_mut(&mut state.totals.alert_rules).insert(bank, rules);
+            }
+            Item::UsedApproval(key, approver) => {
+                state.totals.used_approvals.insert_approval(key, approver)
             }
             Item::OpeningCaps(caps) => state.totals.opening_caps = caps,
             Item::End(totals) => {

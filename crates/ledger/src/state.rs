@@ -20,6 +20,7 @@ use crate::references::{
 use crate::registry::{Change, Registry};
 use crate::reservations::{Reservation, ReservationTable};
 use crate::returns::ReturnTable;
+use crate::used_approvals::UsedApprovals;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Role {
@@ -106,6 +107,8 @@ pub struct Totals {
     /// By bank, the debit cap at the latest close. It is empty until the rules need it.
     #[borsh(skip)]
     pub(crate) opening_caps: Arc<[Option<u64>]>,
+    #[borsh(skip)]
+    pub(crate) used_approvals: UsedApprovals,
 }
 
 pub(crate) enum Undo {
@@ -139,7 +142,7 @@ pub(crate) struct State {
     pub enrolment_times: Registry<PublicKey, Micros>,
     /// The key that approves each bank's enrolments.
     pub approvers: Registry<BankId, PublicKey>,
-    /// The digests of the consortium proposals and the approved enrolments that took effect.
+    /// The digests of the consortium proposals that took effect, and of the approvals used before rules version 6.
     pub applied_proposals: Registry<Digest, ()>,
     /// The time of the latest write of each [`wulan_types::Setting`], by its digest.
     pub setting_times: Registry<Digest, WriteTime>,
@@ -202,6 +205,7 @@ impl State {
                 calendar: CalendarState::default(),
                 alert_rules: Arc::default(),
                 opening_caps: Arc::default(),
+                used_approvals: UsedApprovals::default(),
             },
             accounts: Accounts::from_genesis(genesis),
             keys,

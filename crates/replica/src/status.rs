@@ -129,6 +129,8 @@ pub struct ReplicaStatus {
     pub rules_version: RulesVersion,
     /// An approved version that is not active yet.
     pub pending_rules_version: Option<RulesVersion>,
+    #[serde(default)]
+    pub barred_banks: Vec<wulan_types::BarredBank>,
     pub executed_height: Height,
     pub certified_height: Height,
     pub snapshot_height: Height,

@@ -47,6 +47,14 @@ impl ApprovedEnrolment {
     }
 }
 
+/// A bank whose admin key may not pay.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BarredBank {
+    pub bank: crate::BankId,
+    /// The key that approves its enrolments. Releases before 0.5.0 named none.
+    pub approver: Option<crate::PublicKey>,
+}
+
 impl fmt::Display for ApprovedEnrolment {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { enrolment, expires_at, approval: Approval { key, signature }, .. } = self;

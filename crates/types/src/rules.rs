@@ -33,6 +33,11 @@ pub struct Rules {
     pub checks_cap_after_close: bool,
     /// An approval is used up also if its enrolment was already in effect.
     pub consumes_repeated_approvals: bool,
+    /// The record of a used approval ends with the approval, and their count has a limit.
+    pub expires_used_approvals: bool,
+    /// A barred admin key needs its approver to enrol the settlement agent again, and cannot be
+    /// replaced by the approver's key.
+    pub enforces_second_key: bool,
     /// A new time zone moves the close of an open business day whose date has not begun.
     pub moves_close_with_zone: bool,
     /// The intact blocks of a segment with an excluded one still need an archive.
@@ -48,6 +53,8 @@ impl Rules {
             retains_instant_records: has_version_6,
             checks_cap_after_close: has_version_6,
             consumes_repeated_approvals: has_version_6,
+            expires_used_approvals: has_version_6,
+            enforces_second_key: has_version_6,
             moves_close_with_zone: has_version_6,
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,

@@ -190,7 +190,12 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
         let mark = notes.mark.as_ref()?;
         Some(format!("{} was marked at {}: {}", get_name(index), format_time(mark.time), mark.text))
     });
-    Vec::from_iter(lines.into_iter().filter(|line| !line.is_empty()).chain(marks)).join("\n")
+    let bars = replica.barred_banks.iter().map(|own| {
+        let approver = own.approver.map_or("nobody".into(), |key| key.to_string());
+        format!("The admin key of bank {} is barred, and its approver is {approver}", own.bank)
+    });
+    let lines = lines.into_iter().filter(|line| !line.is_empty());
+    Vec::from_iter(lines.chain(marks).chain(bars)).join("\n")
 }
 
 fn describe_history(history: &wulan_replica::HistoryStatus) -> String {

@@ -192,6 +192,27 @@ impl AuthorityModel {
         }
     }
 
+    /// Returns the reason to reject `operation` of `bank` that applies only if a second key is enforced.
+    pub fn find_second_key_defect(
+        &self,
+        bank: BankId,
+        operation: &Operation,
+        agent_key: Option<PublicKey>,
+    ) -> Option<Rejection> {
+        if let Operation::Consortium(request) = operation {
+            let replacement = request.get_key_replacement()?;
+            let approver = self.approvers.get(&replacement.bank)?;
+            let mut keys = replacement.list_keys();
+            return keys.any(|(_, new)| new.key == *approver).then_some(Rejection::AlreadyExists);
+        }
+        let key = operation.get_enrolment()?.terminal;
+        let is_approved = matches!(operation.get_bank_action(), Some(BankAction::EnrolApproved(_)));
+        let is_revival =
+            agent_key == Some(key) && self.keys.get(&key) != Some(&(bank, Role::Terminal));
+        (is_revival && !is_approved && self.barred_banks.contains(&bank))
+            .then_some(Rejection::InsufficientApprovals)
+    }
+
     /// Records the effect of a valid `operation` on keys and proposals.
     pub fn apply_operation(
         &mut self,

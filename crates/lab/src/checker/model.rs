@@ -246,6 +246,11 @@ impl<'a> LedgerModel<'a> {
             _ => bank_action
                 .and_then(|(bank, action)| self.scheme.find_bank_defect(self, bank, action)),
         });
+        let bank =
+            self.authority.get_bank(signer).filter(|_| self.references.rules.enforces_second_key);
+        rejections.extend(bank.and_then(|bank| {
+            self.authority.find_second_key_defect(bank, operation, self.scheme.get_agent_key())
+        }));
         let write = operation.get_setting_write(&entry.id);
         if write.is_some_and(|write| self.authority.is_superseded(&write)) {
             rejections.push(Rejection::Superseded);

@@ -26,6 +26,8 @@ pub struct Model {
     participants: std::sync::Arc<Participants>,
     approvers: std::collections::BTreeMap<BankId, PublicKey>,
     used_approvals: Vec<(Enrolment, Permissions, Micros)>,
+    /// The first ones, which were used under rules that keep them after their expiry.
+    permanent_approval_count: usize,
     rules: ProtocolRules,
     approved_rules_version: RulesVersion,
     pinned_replication: Option<Replication>,
@@ -155,6 +157,15 @@ impl Model {
     ) -> BlockExecution {
         self.time = time;
         self.references.start_block(time);
+        if !self.references.rules.expires_used_approvals {
+            self.permanent_approval_count = usize::MAX;
+        } else {
+            self.permanent_approval_count =
+                self.permanent_approval_count.min(self.used_approvals.len());
+            self.used_approvals
+                .extract_if(self.permanent_approval_count.., |own| own.2 < time)
+                .count();
+        }
         let (mut entries, mut refusals) = (Vec::new(), Vec::new());
         self.next_position = EntryPosition { height, index: 0 };
         for timeout in self.update_scheme(|scheme, host| scheme.start_block(host, height, time)) {
@@ -239,6 +250,7 @@ impl Model {
                 && outcome == Outcome::AlreadyApplied
                 && self.references.rules.consumes_repeated_approvals
                 && self.approvers.get(&bank) == Some(&own.approval.key)
+                && self.time <= own.expires_at
             {
                 self.used_approvals.push((own.enrolment, own.permissions, own.expires_at));
             }
@@ -437,7 +449,12 @@ impl Model {
             && new.max_amount <= old.max_amount
             && new.first_account >= old.first_account
             && new.last_account <= old.last_account;
-        self.is_barred(bank) && new.max_amount > 0 && !is_within_old
+        let revives_agent = self.references.rules.enforces_second_key
+            && self.scheme.get_agent_key() == Some(terminal)
+            && (self.owners.get(&terminal) != Some(&bank)
+                || self.revoked.contains(&terminal)
+                || self.admins.contains_key(&terminal));
+        self.is_barred(bank) && (revives_agent || (new.max_amount > 0 && !is_within_old))
     }
 
     fn set_approver(&mut self, bank: BankId, approver: PublicKey) -> Result<(), Rejection> {

@@ -38,9 +38,7 @@ fn an_acceptance_after_a_close_stays_within_the_new_cap() {
 #[test]
 fn a_confirmed_approval_does_not_undo_a_revocation() {
     for (version, expected) in [(5, Applied), (6, Rejected(InsufficientApprovals))] {
-        let (mut fixture, key) = (Fixture::with_rules_version(Some(version)), ("terminal", 0, 9));
-        let bar = BankAction::BarWithApprover { approver: fixture.get_key(APPROVER) };
-        assert_eq!(fixture.run_bank_action(0, bar), Applied);
+        let (mut fixture, key) = (create_barred_fixture(version), ("terminal", 0, 9));
         let BankAction::Enrol(enrolment) = fixture.create_enrolment(key, 0) else { unreachable!() };
         let [first, second] = [DAY, DAY + 1].map(|expires_at| {
             fixture.approve_enrolment(APPROVER, enrolment, Permissions::UNRESTRICTED, expires_at)
@@ -74,4 +72,107 @@ fn a_new_time_zone_moves_the_close_of_a_day_that_has_not_begun() {
         }
         assert_eq!(fixture.ledger.get_next_event_time(), Some(expected_time));
     }
+}
+
+/// Bars the admin key of bank 0.
+fn create_barred_fixture(version: RulesVersion) -> Fixture {
+    let mut fixture = Fixture::with_rules_version(Some(version));
+    let approver = fixture.get_key(APPROVER);
+    assert_eq!(fixture.ledger.list_barred_banks(), []);
+    assert_eq!(fixture.run_bank_action(0, BankAction::BarWithApprover { approver }), Applied);
+    assert_eq!(
+        fixture.ledger.list_barred_banks(),
+        [BarredBank { bank: BankId(0), approver: Some(approver) }]
+    );
+    fixture
+}
+
+#[test]
+fn a_barred_admin_key_alone_does_not_revive_the_settlement_agent() {
+    for (version, expected) in [(5, Applied), (6, Rejected(InsufficientApprovals))] {
+        let mut fixture = create_barred_fixture(version);
+        let BankAction::Enrol(enrolment) = fixture.create_enrolment(TERMINAL, 0) else {
+            unreachable!()
+        };
+        let agent = SettlementAgent { key: enrolment.terminal, daily_limit: 100 };
+        let appointment = ConsortiumAction::SetSettlementAgent(Some(agent));
+        assert_eq!(fixture.run_consortium_action(appointment), Applied);
+        let permissions = Permissions { max_amount: 0, ..Permissions::UNRESTRICTED };
+        let read_only = BankAction::EnrolRestricted { enrolment, permissions };
+        let revocation = BankAction::RevokeTerminal { terminal: agent.key };
+        let approved = fixture.approve_enrolment(APPROVER, enrolment, permissions, DAY);
+        for (action, expected) in [
+            (read_only.clone(), Applied),
+            (revocation.clone(), Applied),
+            (approved, Applied),
+            (revocation, Applied),
+            (read_only, expected),
+        ] {
+            assert_eq!(fixture.run_bank_action(0, action), expected);
+        }
+    }
+}
+
+#[test]
+fn the_approver_does_not_become_the_admin_key() {
+    for (version, expected) in [(5, Applied), (6, Rejected(AlreadyExists))] {
+        let mut fixture = create_barred_fixture(version);
+        let (role, bank, index) = APPROVER;
+        let signer = fixture.cluster.create_signer(role, bank, index);
+        let (cluster_id, old_key) =
+            (fixture.cluster.committee.cluster_id, fixture.get_key(("admin", 0, 0)));
+        let admin_key =
+            NewKey::sign(&*signer, &cluster_id, BankId(0), KeyRole::Admin, old_key).unwrap();
+        let admin = Some(NewAdminKey { admin_key, revoke_terminals_from: 0 });
+        let replacement = KeyReplacement { bank: BankId(0), admin, replica: None };
+        let action = ConsortiumAction::ReplaceKeys(replacement.into());
+        assert_eq!(fixture.run_consortium_action(action), expected);
+    }
+}
+
+/// Changes the limit of one terminal to each of `max_amounts`, and returns the last outcome.
+fn approve_limits(fixture: &mut Fixture, max_amounts: std::ops::Range<u64>) -> Outcome {
+    let BankAction::Enrol(enrolment) = fixture.create_enrolment(TERMINAL, 0) else {
+        unreachable!()
+    };
+    fixture.time += SECOND;
+    let requests = Vec::from_iter(max_amounts.map(|max_amount| {
+        let permissions = Permissions { max_amount, ..Permissions::UNRESTRICTED };
+        let action =
+            fixture.approve_enrolment(APPROVER, enrolment, permissions, fixture.time + DAY);
+        let operation = Operation::Bank(action.into());
+        fixture.sign_request(("admin", 0, 0), fixture.time + max_amount, operation)
+    }));
+    fixture.commit_requests(&requests).entries.last().unwrap().outcome
+}
+
+#[test]
+fn expired_approvals_leave_the_state() {
+    for (version, expected_growth) in [(5, 33 * 499), (6, 0)] {
+        let mut fixture = create_barred_fixture(version);
+        let [first_length, last_length] = [1..2, 2..501].map(|max_amounts| {
+            assert_eq!(approve_limits(&mut fixture, max_amounts), Applied);
+            fixture.time += 2 * DAY;
+            fixture.commit_requests(&[]);
+            encode_ledger(&fixture.ledger).last().unwrap().len()
+        });
+        assert_eq!(last_length - first_length, expected_growth);
+    }
+}
+
+#[test]
+fn unexpired_approvals_have_a_limit() {
+    let (mut fixture, limit) =
+        (create_barred_fixture(6), u64::from(wulan_ledger::MAX_USED_APPROVALS));
+    assert_eq!(approve_limits(&mut fixture, 0..limit), Applied);
+    fixture.restart_ledger();
+    // Neither a change nor a repeat is confirmed without its record.
+    for max_amount in [limit, limit - 1] {
+        assert_eq!(
+            approve_limits(&mut fixture, max_amount..max_amount + 1),
+            Rejected(LimitReached)
+        );
+    }
+    fixture.time += DAY;
+    assert_eq!(approve_limits(&mut fixture, 0..1), Applied);
 }

@@ -151,6 +151,7 @@ impl Replica {
             rules_version: state.configuration.rules_version,
             pending_rules_version: Some(self.executor.ledger.get_approved_rules_version())
                 .filter(|&version| version > state.configuration.rules_version),
+            barred_banks: self.executor.ledger.list_barred_banks(),
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),

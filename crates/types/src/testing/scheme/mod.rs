@@ -128,6 +128,10 @@ impl SchemeModel {
         }
     }
 
+    pub fn get_agent_key(&self) -> Option<PublicKey> {
+        self.liquidity.agent.map(|agent| agent.key)
+    }
+
     pub fn is_in_effect(&self, bank: BankId, action: &BankAction) -> bool {
         match action {
             BankAction::SetAcceptance(rule) => self.acceptance_rules.get(&bank) == rule.as_ref(),
