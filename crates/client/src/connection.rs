@@ -70,7 +70,7 @@ impl Connection {
     pub(crate) fn open(shared: &Arc<Shared>, replica: ReplicaId) -> Self {
         let link = Link { replica, delay_to_replica: shared.options.delay_to_replica.clone() };
         let (commands, receiver) = mpsc::unbounded_channel();
-        let observer = shared.options.observer.as_ref().filter(|_| replica == shared.home_replica);
+        let observer = shared.observed_node.as_ref().filter(|_| replica == shared.home_replica);
         let task = Arc::new(Task {
             link,
             transport_key: observer.map_or_else(

@@ -15,6 +15,7 @@ mod currency;
 mod encryption;
 mod key_refresh;
 mod liquidity;
+mod observer;
 mod options;
 mod pages;
 mod participants;

@@ -23,7 +23,7 @@ pub struct ClientOptions {
     pub is_home_arbitrary: bool,
     /// The secret keys of the terminal's bank.
     pub remittance_keys: Arc<crate::RemittanceKeys>,
-    /// An observer that takes the place of the home replica, also among f + 1 equal answers. Members
-    /// get what it refuses: requests, and queries whose answers need a member's signature.
+    /// An observer that is asked first for feeds and receipts. Only its answers with a proof count,
+    /// and the members get every other query.
     pub observer: Option<wulan_types::NewNode>,
 }

@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
-use wulan_types::{ClientSigner, Micros, ReplicaId, ReplicaSet, SECOND};
+use wulan_types::{ClientSigner, Micros, NewNode, ReplicaId, ReplicaSet, SECOND};
 
 use crate::connection::{Command, Connection};
 use crate::options::ClientOptions;
-use crate::{Cluster, Completion, Output, Terminal, Ticket};
+use crate::{Client, Cluster, Completion, Output, Terminal, Ticket};
 
 /// How often an active terminal renews the connections to its standbys. A process that ends
 /// sooner opens none.
@@ -34,6 +34,10 @@ pub(crate) struct Shared {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) home_replica: ReplicaId,
     pub(crate) options: ClientOptions,
+    /// The client for `options.observer`.
+    pub(crate) observer: Option<Client>,
+    /// Set only in that client, which connects to this node in place of `home_replica`, and to no member.
+    pub(crate) observed_node: Option<NewNode>,
     pub(crate) state: Mutex<State>,
     pub(crate) signer: Arc<dyn ClientSigner>,
 }
@@ -64,6 +68,9 @@ impl Shared {
 
     pub(crate) fn connect_standbys(self: &Arc<Self>, state: &mut State, now: Micros) {
         state.standby_renewed_at = now;
+        if self.observed_node.is_some() {
+            return;
+        }
         for replica in state.terminal.select_standby_replicas(now) {
             self.cluster.connection_pool.get_connection(self, replica).add_reservation(self);
         }

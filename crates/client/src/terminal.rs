@@ -36,8 +36,6 @@ pub struct Terminal {
     /// The certificate of the last full receipt on each connection.
     certificates: BTreeMap<ReplicaId, BlockCertificate>,
     key_tracker: KeyTracker,
-    /// Whether an observer takes the place of the home replica. Its `NotReady` is then no failure.
-    pub(crate) is_home_observer: bool,
     last_created_at: Micros,
     /// How often `last_created_at` has followed the clock backwards.
     clock_step_count: u64,
@@ -63,7 +61,6 @@ impl Terminal {
             window: RequestWindow::default(),
             certificates: BTreeMap::new(),
             key_tracker: KeyTracker::default(),
-            is_home_observer: false,
             last_created_at: 0,
             clock_step_count: 0,
             submission_count: 0,

@@ -1,9 +1,11 @@
 //! Pages without a proof, on which f + 1 replicas agree.
 
 use tokio::time::Instant;
-use wulan_types::{EntryPosition, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Threshold};
+use wulan_types::{
+    EntryPosition, FeedQuery, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Threshold,
+};
 
-use super::{get_rows_before, truncate_page};
+use super::{PageRequest, get_rows_before, truncate_page};
 use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError};
 
@@ -46,15 +48,17 @@ fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
     poll.list_answers().len() >= poll.get_threshold(Threshold::Liveness)
 }
 
-/// Returns the page that the results of `poll` justify so far.
+/// Returns the page that the results of `poll` justify so far. A complete one covers `min_height`.
 fn select_page(
     poll: &ReplicaPoll,
     start: EntryPosition,
     latest_position: Option<EntryPosition>,
+    min_height: Height,
 ) -> Option<Page> {
     let pages = list_pages(poll);
     let mut prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))?;
     prefix.is_complete |= latest_position.is_some_and(|end| prefix.next >= end);
+    prefix.is_complete &= prefix.next.height > min_height;
     // A faulty replica among the first f + 1 could keep every prefix short, or raise `latest_position`.
     let is_sufficient = (latest_position.is_none()
         && pages.iter().all(|page| page.rows.len() < 2 * prefix.rows.len()))
@@ -66,17 +70,19 @@ fn select_page(
 impl Client {
     /// A replica ends a page after a few milliseconds, so this continues until the page is full or
     /// complete, or the query timeout has passed.
-    pub(super) async fn read_agreed_page(
-        &self,
-        scope: PageScope,
-        start: EntryPosition,
-        row_limit: u32,
-    ) -> Result<Page, ClientError> {
+    pub(super) async fn read_agreed_page(&self, request: PageRequest) -> Result<Page, ClientError> {
+        let PageRequest { scope, query: FeedQuery { start, row_limit, .. }, .. } = request;
+        let min_height = self.get_covered_height(request);
         let (mut page, started_at) = (Page { next: start, ..Page::default() }, Instant::now());
         let (mut missing_count, mut latest_position) = (row_limit.clamp(1, MAX_PAGE_ROWS), None);
         loop {
-            let part =
-                self.read_common_prefix(scope, page.next, missing_count, &mut latest_position);
+            let part = self.read_common_prefix(
+                scope,
+                page.next,
+                missing_count,
+                &mut latest_position,
+                min_height,
+            );
             let part = match part.await {
                 Ok(part) => part,
                 // The next call reports the error.
@@ -116,11 +122,12 @@ impl Client {
         start: EntryPosition,
         row_limit: u32,
         latest_position: &mut Option<EntryPosition>,
+        min_height: Height,
     ) -> Result<Page, ClientError> {
         let mut poll = self.start_page_poll(scope, start, row_limit);
         loop {
             poll.receive_result().await?;
-            if let Some(page) = select_page(&poll, start, *latest_position) {
+            if let Some(page) = select_page(&poll, start, *latest_position, min_height) {
                 let threshold = poll.get_threshold(Threshold::ExecutionResult);
                 let position = find_latest_position(&list_pages(&poll), threshold);
                 *latest_position = position.into_iter().chain(*latest_position).min();

@@ -12,8 +12,8 @@ mod validity;
 
 use futures_util::StreamExt;
 use wulan_types::{
-    EntryPosition, FeedQuery, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal, Remittance,
-    ReplicaId, StatementRow,
+    EntryPosition, FeedQuery, Height, MAX_FEED_PAGE_ROWS, Page, PageScope, Receipt, Refusal,
+    Remittance, ReplicaId, StatementRow,
 };
 
 use crate::payments::{RECEIPT_CONCURRENCY, is_receipt_of_row, is_too_old};
@@ -257,7 +257,7 @@ impl Client {
 
     /// Any of the result's remittances may be absent.
     async fn read_rows(&self, request: PageRequest) -> Result<VerifiedPage, ClientError> {
-        let PageRequest { scope, query: query @ FeedQuery { start, row_limit, .. }, .. } = request;
+        let PageRequest { scope, query: query @ FeedQuery { start, .. }, .. } = request;
         if start == EntryPosition::OLDEST_RETAINED {
             let next = EntryPosition { height: self.read_oldest_height().await?, index: 0 };
             return Ok(VerifiedPage::new(Page { next, ..Page::default() }));
@@ -267,7 +267,7 @@ impl Client {
                 Ok(Some(page)) => return Ok(page),
                 // An agreed page has only postings, so it must not cover a block that may have events.
                 Ok(None) if request.with_events => {
-                    let mut page = self.read_agreed_page(scope, start, row_limit).await?;
+                    let mut page = self.read_agreed_page(request).await?;
                     let height = self.0.state.lock().feed_source.first_proven_height;
                     truncate_page(&mut page, EntryPosition { height, index: 0 });
                     return Ok(VerifiedPage::new(page));
@@ -278,7 +278,7 @@ impl Client {
                 Err(error) => return Err(error),
             }
         }
-        match (self.read_agreed_page(scope, start, row_limit).await, scope) {
+        match (self.read_agreed_page(request).await, scope) {
             // Too few archives have the blocks, but a key for the whole bank needs only one.
             (Err(error), PageScope::Account(_)) if error.is_pruning() => {
                 let bank_query = FeedQuery { row_limit: MAX_FEED_PAGE_ROWS, ..query };
@@ -290,6 +290,11 @@ impl Client {
             }
             (result, _) => result.map(VerifiedPage::new),
         }
+    }
+
+    /// Returns the block that a complete page of `request` must cover.
+    fn get_covered_height(&self, request: PageRequest) -> Height {
+        if request.covers_receipts { self.0.cluster.verifier.get_latest_height() } else { 0 }
     }
 
     /// Returns the replica that is asked first for a page of `scope`.

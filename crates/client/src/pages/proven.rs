@@ -18,6 +18,7 @@ use wulan_types::{
 use super::{FeedContents, PageRequest, VerifiedPage};
 use crate::agreement::{ReplicaPoll, STRAGGLER_TIMEOUT};
 use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
+use crate::client::convert_completion;
 use crate::clock::get_unix_time;
 use crate::{Client, ClientError};
 
@@ -56,6 +57,7 @@ enum Freshness {
 
 struct PageRead<'a> {
     client: &'a Client,
+    home: ReplicaId,
     query: FeedQuery,
     contents: FeedContents,
     with_events: bool,
@@ -75,23 +77,20 @@ struct PageRead<'a> {
 
 impl<'a> PageRead<'a> {
     fn start(client: &'a Client, request: PageRequest, home: ReplicaId) -> Self {
-        let PageRequest { query, contents, covers_receipts, with_events, .. } = request;
+        let PageRequest { query, contents, with_events, .. } = request;
         let replica_count = client.0.cluster.get_committee().get_size();
         let (replicas, first_count) =
             client.0.state.lock().feed_source.order_replicas(Instant::now(), home, replica_count);
         let mut read = Self {
             client,
+            home,
             query,
             output: VerifiedPage::new(Page { next: query.get_start(), ..Page::default() }),
             contents,
             with_events,
             remittance_bytes: 0,
             lacks_remittances: false,
-            min_height: if covers_receipts {
-                client.0.cluster.verifier.get_latest_height()
-            } else {
-                0
-            },
+            min_height: client.get_covered_height(request),
             freshness: Freshness::Unclaimed,
             source: replicas[0],
             unasked_replicas: replicas.into_iter(),
@@ -128,15 +127,19 @@ impl<'a> PageRead<'a> {
         let (start, row_limit) = (self.output.page.next, self.count_missing_rows() as u32);
         let (client, kind) =
             (self.client, QueryKind::ProvenFeed(FeedQuery { start, row_limit, ..self.query }));
+        // A retry goes to the member itself, so a stale observer cannot hide it.
+        let prefers_observer = replica == self.home && delay.is_zero();
+        let send_query = async move {
+            match prefers_observer {
+                true => convert_completion(client.prefer_observer(kind, Some(replica)).await?),
+                false => client.send_query_to(kind, Some(replica)).await,
+            }
+        };
         let query = async move {
             if !delay.is_zero() {
                 sleep(delay).await;
             }
-            Event::Result {
-                replica,
-                delay,
-                result: client.send_query_to(kind, Some(replica)).await,
-            }
+            Event::Result { replica, delay, result: send_query.await }
         };
         self.events.push(query.boxed());
     }
@@ -261,7 +264,7 @@ impl<'a> PageRead<'a> {
 }
 
 impl Client {
-    pub(super) fn get_hedge_delay(&self) -> Duration {
+    pub(crate) fn get_hedge_delay(&self) -> Duration {
         STRAGGLER_TIMEOUT.min(self.get_query_timeout() / 4)
     }
 

@@ -134,9 +134,7 @@ impl Terminal {
     fn handle_refusal(&mut self, now: Micros, replica: ReplicaId, digest: Digest, reason: Refusal) {
         let mut state = AttemptState::Refused(reason);
         if reason == Refusal::NotReady {
-            if !(self.is_home_observer && replica == self.router.get_home_replica()) {
-                self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now);
-            }
+            self.cluster.lock_selector().get_breaker_mut(replica).record_failure(now);
             state = AttemptState::Failed;
         }
         for ticket in self.list_tickets(digest, replica) {

@@ -37,7 +37,8 @@ pub fn create_upgraded_summary(keyring: &Keyring, oldest_height: Height) -> Quer
         history_root,
         positions_digest,
     };
-    let header = create_header(first_height + oldest_height, &[]);
+    // A complete page must cover this header, and those of the tests end at low heights.
+    let header = create_header(oldest_height, &[]);
     let certificate =
         certify_header(keyring, BlockHeader { summary_digest: summary.compute_digest(), ..header });
     QueryAnswer::Summary(CertifiedSummary { summary, certificate }.into())
@@ -74,20 +75,26 @@ pub async fn start_partly_silent_servers(
     + Send
     + 'static,
 ) -> TestCluster {
-    start_message_servers(move |keyring, message| {
-        let digest = message.compute_digest(&keyring.committee.cluster_id);
-        let ClientMessage::Query(signed) = message else { panic!("no query") };
-        let is_summary = signed.query.kind == QueryKind::LatestSummary;
-        Some(encode(&match create_result(keyring, signed.query.kind)? {
-            Ok(answer) => ServerMessage::Answer { digest, answer },
-            // From a replica, that refusal would mean that the client's clock is slow.
-            Err(Refusal::TooOld) if is_summary => {
-                ServerMessage::Refusal { digest, reason: Refusal::Malformed }
-            }
-            Err(reason) => ServerMessage::Refusal { digest, reason },
-        }))
-    })
-    .await
+    start_message_servers(move |keyring, message| reply_to_query(keyring, message, &create_result))
+        .await
+}
+
+pub fn reply_to_query(
+    keyring: &Keyring,
+    message: ClientMessage,
+    create_result: impl Fn(&Keyring, QueryKind) -> Option<Result<QueryAnswer, Refusal>>,
+) -> Option<Vec<u8>> {
+    let digest = message.compute_digest(&keyring.committee.cluster_id);
+    let ClientMessage::Query(signed) = message else { panic!("no query") };
+    let is_summary = signed.query.kind == QueryKind::LatestSummary;
+    Some(encode(&match create_result(keyring, signed.query.kind)? {
+        Ok(answer) => ServerMessage::Answer { digest, answer },
+        // From a replica, that refusal would mean that the client's clock is slow.
+        Err(Refusal::TooOld) if is_summary => {
+            ServerMessage::Refusal { digest, reason: Refusal::Malformed }
+        }
+        Err(reason) => ServerMessage::Refusal { digest, reason },
+    }))
 }
 
 /// `create_reply` returns the bytes of a message, or `None` to stay silent.
