@@ -35,7 +35,9 @@ mod used_approvals;
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
 pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING, MAX_GENERATED_ENTRIES};
-pub use liquidity::{AgentState, CalendarState, MAX_DAILY_FUNDINGS, WatchedRule};
+pub use liquidity::{
+    AgentState, CalendarState, MAX_DAILY_FUNDINGS, WatchedRule, has_funding_order,
+};
 pub use members::MAX_ADDRESS_CHANGES;
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use participants::MAX_LINKED_NODES;

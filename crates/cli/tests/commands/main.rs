@@ -14,6 +14,7 @@ mod lying_replica;
 mod members;
 mod operator;
 mod participants;
+mod payment_search;
 mod payments;
 mod ports;
 mod process;

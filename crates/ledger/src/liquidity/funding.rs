@@ -1,11 +1,14 @@
 //! The orders of the settlement agent.
 
+use borsh::BorshDeserialize;
 use wulan_types::{
-    FundingDirection, FundingOrder, Outcome, PublicKey, Rejection, SettlementAgent, hash_value,
+    FundingDirection, FundingOrder, Outcome, PublicKey, Reference, Rejection, SettlementAgent,
+    hash_value,
 };
 
 use crate::duplicates::{Fingerprint, get_fingerprint};
 use crate::limits::{increment_count, require_condition};
+use crate::snapshot::Item;
 use crate::state::{Authority, Role, State, Undo};
 
 /// References of orders never expire, so this bounds the growth of every member's memory.
@@ -14,6 +17,34 @@ pub const MAX_DAILY_FUNDINGS: u32 = 10_000;
 /// The table of orders also has a row for each key that has ever been the agent.
 fn hash_appointment(key: PublicKey) -> Fingerprint {
     get_fingerprint(&hash_value("funding agent", &key))
+}
+
+fn hash_reference(reference: &Reference) -> Fingerprint {
+    get_fingerprint(&hash_value("funding reference", reference))
+}
+
+/// Returns whether a snapshot has an order under one of `references`. `chunks` start with its last
+/// one. `None` means that they end too early, or do not decode.
+pub fn has_funding_order(
+    chunks: impl Iterator<Item = impl AsRef<[u8]>>,
+    references: &[Reference],
+) -> Option<bool> {
+    let fingerprints = Vec::from_iter(references.iter().map(hash_reference));
+    for chunk in chunks {
+        let (mut rest, mut has_all_orders) = (chunk.as_ref(), false);
+        while !rest.is_empty() {
+            match Item::deserialize(&mut rest).ok()? {
+                Item::Funding(own, _) if fingerprints.contains(&own) => return Some(true),
+                // Every snapshot has this item, before the orders.
+                Item::ApprovedRulesVersion(_) => has_all_orders = true,
+                _ => {}
+            }
+        }
+        if has_all_orders {
+            return Some(false);
+        }
+    }
+    None
 }
 
 impl State {
@@ -42,7 +73,7 @@ impl State {
         let was_appointed = self.fundings.find_row(&hash_appointment(key)).is_some();
         require_condition(was_appointed, Rejection::NotAuthorized)?;
         let FundingOrder { direction, account, amount, ref reference } = *order;
-        let reference = get_fingerprint(&hash_value("funding reference", reference));
+        let reference = hash_reference(reference);
         let content = get_fingerprint(&hash_value("funding", order));
         let recorded = self.fundings.find_row(&reference).map(|(_, content)| content);
         // An order that has taken effect is not rejected, even after the dismissal of its agent.

@@ -6,7 +6,7 @@ mod funding;
 mod records;
 mod report;
 
-pub use self::funding::MAX_DAILY_FUNDINGS;
+pub use self::funding::{MAX_DAILY_FUNDINGS, has_funding_order};
 pub use records::AgentState;
 pub use records::CalendarState;
 pub(crate) use records::FundingFingerprint;

@@ -23,11 +23,15 @@ const MARK_LIFETIME: Micros = 3_600 * SECOND;
 /// Fails readiness even if the core thread is blocked and publishes nothing.
 const MAX_STALL: Micros = 5 * SECOND;
 
+/// An older publication is not current, whatever it says. `find-payment` relies on this bound.
+const MAX_CURRENT_AGE: Micros = wulan_types::SECOND;
+
 /// The status that the core thread published last.
 #[derive(Clone)]
 pub(crate) struct Publication {
     pub replica: ReplicaStatus,
     pub cpu_permille: u16,
+    pub published_at: Micros,
     pub progressed_at: Micros,
     pub has_been_ready: bool,
 }
@@ -62,7 +66,13 @@ impl StatusSource {
             has_been_ready |= previous.has_been_ready;
             log_changes(&previous.replica, &replica);
         }
-        *publication = Some(Publication { replica, cpu_permille, progressed_at, has_been_ready });
+        *publication = Some(Publication {
+            replica,
+            cpu_permille,
+            published_at: now,
+            progressed_at,
+            has_been_ready,
+        });
     }
 
     pub fn get_pending_request_count(&self) -> usize {
@@ -71,9 +81,10 @@ impl StatusSource {
 
     /// Returns `None` while the replica replays its log.
     pub fn get_status(&self) -> Option<NodeStatus> {
-        let Publication { mut replica, cpu_permille, progressed_at, has_been_ready } =
+        let Publication { mut replica, cpu_permille, published_at, progressed_at, has_been_ready } =
             self.publication.lock().clone()?;
         let now = self.clock.get_time();
+        replica.is_current &= now < published_at + MAX_CURRENT_AGE;
         let silent_count =
             replica.member_health.iter().filter(|&&health| health == MemberHealth::Silent).count();
         let is_isolated = silent_count >= get_quorum(replica.members.len());

@@ -16,13 +16,33 @@ use crate::history::stored_history::{SourceArguments, StoredHistory};
 const WRITE_TIMEOUT: Duration = Duration::from_secs(3);
 const WRITE_DELAY: Duration = Duration::from_millis(10);
 
-/// Returns the ledger's latest height, if the replica of `home` runs and is current.
-pub fn fetch_latest_height(home: &Home) -> Result<Option<Height>> {
+/// A current replica may lack the receipts of the last 5 s, and its status may be 1 s old.
+const MAX_STATUS_LAG: Duration = Duration::from_secs(6);
+/// How long a replica that is not current is asked again.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+const STATUS_DELAY: Duration = Duration::from_millis(100);
+
+/// Returns the certified height of the replica of `home` and whether that is current, if it runs.
+pub fn fetch_certified_height(home: &Home) -> Result<Option<(Height, bool)>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let status = runtime.block_on(fetch_status(home.config.operator_listen_address)).ok();
     let cluster_id = home.key_history.get_committee().cluster_id;
-    let status = status.filter(|own| own.cluster_id == cluster_id && own.replica.is_current);
-    Ok(status.map(|status| status.replica.certified_height))
+    let status = status.filter(|own| own.cluster_id == cluster_id);
+    Ok(status.map(|status| (status.replica.certified_height, status.replica.is_current)))
+}
+
+/// Returns a height that covers every receipt from before `started_at`, if the replica of `home` runs
+/// and is current.
+pub fn fetch_latest_height(home: &Home, started_at: Instant) -> Result<Option<Height>> {
+    std::thread::sleep(MAX_STATUS_LAG.saturating_sub(started_at.elapsed()));
+    let deadline = Instant::now() + STATUS_TIMEOUT;
+    loop {
+        match fetch_certified_height(home)? {
+            Some((height, true)) => return Ok(Some(height)),
+            Some(_) if Instant::now() < deadline => std::thread::sleep(STATUS_DELAY),
+            _ => return Ok(None),
+        }
+    }
 }
 
 /// Opens the history once it has block `min_height`, or after [`WRITE_TIMEOUT`].

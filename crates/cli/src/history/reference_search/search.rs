@@ -8,10 +8,11 @@ use rangemap::RangeInclusiveSet;
 use rayon::prelude::*;
 use wulan_storage::history::{IndexKey, ReadError};
 use wulan_types::{
-    BankId, Block, BlockCertificate, CertifiedBlock, EntryPosition, Height, Outcome, Receipt,
-    Reference, ReferencedTransfer, Signable,
+    BankId, Block, BlockCertificate, CertifiedBlock, EntryPosition, Height, Operation, Outcome,
+    Receipt, Reference, ReferencedTransfer, Signable,
 };
 
+use super::fundings::locate_funding;
 use crate::history::stored_history::StoredHistory;
 
 /// The searched heights are split among this many threads, which mostly wait for reads.
@@ -19,7 +20,7 @@ const THREAD_COUNT: usize = 16;
 
 #[derive(Default)]
 pub struct Findings {
-    /// The settlements, reservations and releases, oldest first. A reference can settle again once
+    /// The settlements, funding orders, reservations and releases, oldest first. A reference can settle again once
     /// its record has expired.
     pub receipts: Vec<Receipt>,
     /// The searched heights that are pruned, missing or damaged.
@@ -27,9 +28,28 @@ pub struct Findings {
 }
 
 impl Findings {
-    pub fn list_settlements(&self) -> Vec<Receipt> {
-        let receipts = self.receipts.iter();
-        receipts.filter(|own| own.proof.entry.outcome == Outcome::Settled).cloned().collect()
+    pub fn merge_findings(&mut self, other: Self) {
+        self.receipts.extend(other.receipts);
+        self.missing_heights.extend(other.missing_heights);
+        self.receipts.sort_by_key(Receipt::get_position);
+        self.receipts.dedup_by_key(|receipt| receipt.get_position());
+    }
+
+    /// Lists the transfers and returns, and the funding orders for an account of `bank`.
+    pub fn list_settlements(&self, bank: BankId) -> Vec<Receipt> {
+        let is_settlement = |receipt: &&Receipt| match &receipt.proof.entry.operation {
+            Operation::Funding(order) => order.account.bank == bank,
+            _ => receipt.proof.entry.outcome == Outcome::Settled,
+        };
+        self.receipts.iter().filter(is_settlement).cloned().collect()
+    }
+
+    /// Returns the bank of a funding order's account. The references of orders belong to no bank.
+    pub fn find_funded_bank(&self) -> Option<BankId> {
+        self.receipts.iter().find_map(|receipt| match &receipt.proof.entry.operation {
+            Operation::Funding(order) => Some(order.account.bank),
+            _ => None,
+        })
     }
 
     /// Returns a reservation that no searched block ends.
@@ -58,6 +78,17 @@ impl Search<'_> {
                 self.search_key(&key, heights.clone(), findings)
             })
         })
+    }
+
+    /// Adds the funding orders to `findings`. Unless one is known to exist, the blocks after the last
+    /// snapshot are read only if nothing else has settled.
+    pub fn search_fundings(&self, findings: &mut Findings) -> Result<()> {
+        let (is_recorded, first_height) = locate_funding(self.history, self.references);
+        if is_recorded || findings.list_settlements(self.bank).is_empty() {
+            let heights = first_height.max(*self.heights.start())..=*self.heights.end();
+            findings.merge_findings(Search { heights, ..*self }.search_blocks()?);
+        }
+        Ok(())
     }
 
     /// Verifies every block, and that it is the parent of the next one.
@@ -99,11 +130,8 @@ impl Search<'_> {
         let pool = rayon::ThreadPoolBuilder::new().num_threads(THREAD_COUNT).build()?;
         let mut all = Findings::default();
         for findings in pool.install(|| searches.collect::<Result<Vec<_>>>())? {
-            all.receipts.extend(findings.receipts);
-            all.missing_heights.extend(findings.missing_heights);
+            all.merge_findings(findings);
         }
-        all.receipts.sort_by_key(Receipt::get_position);
-        all.receipts.dedup();
         Ok(all)
     }
 
@@ -150,7 +178,9 @@ impl Search<'_> {
             let is_match = |own: &ReferencedTransfer| {
                 own.from.bank == self.bank && self.references.contains(&own.reference)
             };
-            entry.operation.get_referenced_transfer().is_some_and(is_match)
+            let is_funding = matches!(&entry.operation, Operation::Funding(order)
+                if self.references.contains(&order.reference));
+            (is_funding || entry.operation.get_referenced_transfer().is_some_and(is_match))
                 && entry.classify_row().is_some()
         });
         let indexes = Vec::from_iter(matches.map(|(index, _)| index));
