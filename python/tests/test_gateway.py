@@ -1,8 +1,6 @@
 """The gateways of a testnet, as two hubs use them."""
 
 import concurrent.futures
-import datetime
-import ipaddress
 import json
 import os
 import re
@@ -13,10 +11,8 @@ from pathlib import Path
 from xml.etree import ElementTree
 
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 from hub import Hub, format_followup, run_gateway, run_gateway_process, start_gateway
+from identities import write_identity
 from iso_messages import (
     BICS,
     IBAN,
@@ -391,22 +387,6 @@ def test_without_encryption_no_name_reaches_the_ledger(tmp_path):
         network.run_command("transfer", "--file", path)
         pages = network.create_client(0).stream_feed(0, follow=False)
         assert [row.remittance for page in pages for row in page.rows] == [b"invoice"]
-
-
-def write_identity(path):
-    """Write a key and its self-signed certificate for loopback into one file."""
-    key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
-    name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, path.stem)])
-    day, address = datetime.timedelta(1), x509.IPAddress(ipaddress.ip_address("127.0.0.1"))
-    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-    builder = builder.add_extension(x509.SubjectAlternativeName([address]), False)
-    encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
-    path.touch(0o600)
-    path.write_bytes(
-        builder.sign(key, hashes.SHA256()).public_bytes(encoding)
-        + key.private_bytes(encoding, key_format, serialization.NoEncryption())
-    )
-    return path
 
 
 def test_only_a_hub_with_a_certificate_can_call(network, tmp_path):

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
-use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -14,6 +13,7 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
 
 use crate::home::{ApiConfig, read_private_file};
+use crate::http::HttpAcceptor;
 use crate::process::spawn_thread;
 
 /// PEM encoders write at least this many characters on a line.
@@ -85,7 +85,7 @@ pub fn create_tls_acceptor(
     certificate_path: &Path,
     key_path: &Path,
     client_ca_path: Option<&Path>,
-) -> Result<TlsAcceptor> {
+) -> Result<HttpAcceptor> {
     let certificates = read_chain(certificate_path)?;
     // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
     create_root_store(&certificates, certificate_path)?;
@@ -102,7 +102,7 @@ pub fn create_tls_acceptor(
     };
     let config = ServerConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&version::TLS13])?
-        .with_client_cert_verifier(verifier)
+        .with_client_cert_verifier(verifier.clone())
         .with_single_cert(certificates, key)
         .with_context(|| {
             format!(
@@ -111,13 +111,13 @@ pub fn create_tls_acceptor(
                 certificate_path.display()
             )
         })?;
-    Ok(Arc::new(config).into())
+    Ok(HttpAcceptor::new(config, verifier))
 }
 
 /// After each SIGHUP, the receiver has the next result of `create_acceptor`, unless that fails.
 pub fn watch_acceptor(
-    create_acceptor: impl Fn() -> Result<TlsAcceptor> + Send + 'static,
-) -> Result<watch::Receiver<TlsAcceptor>> {
+    create_acceptor: impl Fn() -> Result<HttpAcceptor> + Send + 'static,
+) -> Result<watch::Receiver<HttpAcceptor>> {
     let (sender, receiver) = watch::channel(create_acceptor()?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let mut hangups = {
@@ -141,7 +141,7 @@ pub fn watch_acceptor(
 /// Returns `None` unless the API serves TLS.
 pub(crate) fn watch_certificate(
     config: &ApiConfig,
-) -> Result<Option<watch::Receiver<TlsAcceptor>>> {
+) -> Result<Option<watch::Receiver<HttpAcceptor>>> {
     let Some(address) = config.listen_address else { return Ok(None) };
     match (config.tls_certificate_file.clone(), config.tls_key_file.clone()) {
         (Some(certificate_path), Some(key_path)) => {

@@ -22,13 +22,13 @@ use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::Counter;
 use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
 use tokio::net::TcpStream;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::error::HttpError;
 use super::phase::{ConnectionHandle, ObservedStream, Phase};
+use super::tls::{HttpAcceptor, accept_caller};
 
 /// The next response is then the last, so that callers find new addresses and certificates.
 const CONNECTION_LIFETIME: Duration = Duration::from_secs(120);
@@ -50,14 +50,17 @@ impl CallService {
     pub async fn serve_socket(
         &self,
         socket: TcpStream,
-        acceptor: Option<TlsAcceptor>,
+        acceptor: Option<watch::Receiver<HttpAcceptor>>,
         handle: &ConnectionHandle,
     ) -> Result<()> {
         socket.set_nodelay(true)?;
         let serve_calls = async {
-            match acceptor {
-                Some(acceptor) => self.serve_stream(acceptor.accept(socket).await?, handle).await,
-                None => self.serve_stream(socket, handle).await,
+            let Some(acceptor) = acceptor else { return self.serve_stream(socket, handle).await };
+            let (stream, refusal) = accept_caller(acceptor, socket).await?;
+            tokio::select! {
+                biased;
+                error = refusal => bail!("the caller's certificate is no longer valid: {error}"),
+                result = self.serve_stream(stream, handle) => result,
             }
         };
         let wait_for_stop = async {

@@ -12,12 +12,12 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::{Id, JoinSet};
 use tokio::time::timeout;
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::connection::CallService;
 use super::phase::{ConnectionHandle, MAX_ROUND_TRIP, Phase};
 use super::sockets::{accept_socket, close_listener};
+use super::tls::HttpAcceptor;
 
 const EVICTION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -26,7 +26,7 @@ pub struct HttpServer {
     pub router: Router,
     /// Calls may occupy seven eighths of them, and further calls get status 503.
     pub max_connections: usize,
-    pub acceptor: Option<watch::Receiver<TlsAcceptor>>,
+    pub acceptor: Option<watch::Receiver<HttpAcceptor>>,
     pub stop: CancellationToken,
     /// Counts the responses with status 503.
     pub overload_count: Counter,
@@ -67,14 +67,14 @@ impl HttpServer {
 
 struct Connections {
     service: Arc<CallService>,
-    acceptor: Option<watch::Receiver<TlsAcceptor>>,
+    acceptor: Option<watch::Receiver<HttpAcceptor>>,
     tasks: JoinSet<()>,
     handles: HashMap<Id, ConnectionHandle>,
 }
 
 impl Connections {
     fn spawn_task(&mut self, socket: TcpStream) {
-        let acceptor = self.acceptor.as_ref().map(|acceptor| acceptor.borrow().clone());
+        let acceptor = self.acceptor.clone();
         let (service, handle) = (self.service.clone(), ConnectionHandle::new());
         let task_handle = handle.clone();
         let task = self.tasks.spawn(async move {

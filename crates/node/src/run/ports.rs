@@ -6,12 +6,11 @@ use anyhow::{Context, Result};
 use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use super::node::Node;
 use crate::api::create_router;
-use crate::http::{HttpServer, bind_listener};
+use crate::http::{HttpAcceptor, HttpServer, bind_listener};
 use crate::terminals::{create_acceptor, start_client_port};
 
 /// For the receipts of submitted requests. With `WRITE_TIMEOUT` it stays below the 10 s after which
@@ -32,7 +31,7 @@ impl TerminalPorts {
     /// Follows recovery, since a refused connection makes terminals fail over sooner than silence would.
     pub fn open_ports(
         node: &Node,
-        api_acceptor: Option<watch::Receiver<TlsAcceptor>>,
+        api_acceptor: Option<watch::Receiver<HttpAcceptor>>,
     ) -> Result<Self> {
         let (config, api_stop) = (&node.home.config, CancellationToken::new());
         let address = config.client_listen_address;

@@ -1,0 +1,102 @@
+"""A hub's authority ends with its certificate, also on open connections and in resumed sessions."""
+
+import contextlib
+import datetime
+import http.client
+import signal
+import socket
+import ssl
+
+import pytest
+from hub import run_gateway_process
+from identities import write_identity
+from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
+
+CALL = b"GET /openapi.yaml HTTP/1.1\r\nHost: wulan\r\nConnection: close\r\n\r\n"
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), has_gateways=True) as cluster:
+        yield cluster
+
+
+@contextlib.contextmanager
+def run_tls_gateway(network, directory, *identities):
+    """Yield the port and the process of a gateway whose authorities are `identities`."""
+    server, authorities = write_identity(directory / "server.pem"), directory / "authorities.pem"
+    authorities.write_text("".join(path.read_text() for path in identities))
+    options = ["--tls-certificate", server, "--tls-key", server, "--client-ca", authorities]
+    with run_gateway_process(network, *options) as (url, process):
+        yield int(url.rsplit(":", 1)[1]), process
+
+
+def create_context(identity):
+    context = ssl.create_default_context(cafile=identity.with_name("server.pem"))
+    context.load_cert_chain(identity)
+    return context
+
+
+def open_stream(port, identity):
+    context = create_context(identity)
+    connection = http.client.HTTPSConnection(
+        "127.0.0.1", port, timeout=TEST_TIMEOUT_S, context=context
+    )
+    connection.request("GET", "/events", headers={"Connection": "close"})
+    return connection.getresponse()
+
+
+def has_ended(stream):
+    """Wait for the next line, which a live stream has every 5 s."""
+    try:
+        return not stream.readline()
+    except (OSError, http.client.HTTPException):
+        return True
+
+
+def test_a_stream_ends_with_its_authority_and_others_go_on(network, tmp_path):
+    old, new = (write_identity(tmp_path / f"{name}.pem") for name in ("old", "new"))
+    with run_tls_gateway(network, tmp_path, old, new) as (port, gateway):
+        old_stream, new_stream = open_stream(port, old), open_stream(port, new)
+        assert (old_stream.status, new_stream.status) == (200, 200)
+        (tmp_path / "authorities.pem").write_text(new.read_text())
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: has_ended(old_stream))
+        network.run_command(
+            *("transfer", "--from", "1-1", "--to", "0-1", "--amount", 1, "--remittance", "later"),
+            key_path=network.directory / "bank-1/terminal.key",
+        )
+        assert any(b"later" in line for line in new_stream)
+        new_stream.close()
+
+
+def test_a_stream_ends_when_its_certificate_expires(network, tmp_path):
+    path = write_identity(tmp_path / "hub.pem")
+    with run_tls_gateway(network, tmp_path, path) as (port, _):
+        streams = []
+
+        def open_expiring_stream():
+            """On a loaded machine, the certificate can expire before the response."""
+            with contextlib.suppress(OSError, http.client.HTTPException):
+                identity = write_identity(
+                    tmp_path / "short.pem", issuer_path=path, validity=datetime.timedelta(seconds=4)
+                )
+                streams.append(open_stream(port, identity))
+            return bool(streams)
+
+        wait_until(open_expiring_stream)
+        assert streams[0].status == 200
+        wait_until(lambda: has_ended(streams[0]))
+
+
+def test_a_session_is_not_resumed(network, tmp_path):
+    identity, session = write_identity(tmp_path / "hub.pem"), None
+    with run_tls_gateway(network, tmp_path, identity) as (port, _):
+        context = create_context(identity)
+        for _ in range(2):
+            plain = socket.create_connection(("127.0.0.1", port), TEST_TIMEOUT_S)
+            with context.wrap_socket(plain, server_hostname="127.0.0.1", session=session) as tls:
+                tls.sendall(CALL)
+                assert tls.recv(12) == b"HTTP/1.1 200"
+                assert not tls.session_reused
+                session = tls.session
