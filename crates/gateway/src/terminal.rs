@@ -1,11 +1,13 @@
 //! The gateway's connections to the cluster, and what it has read of the ledger's settings.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use tokio::time::timeout;
 use wulan_client::{Client, ClientError, Cluster};
 use wulan_payment_file::iso20022::{AccountMap, MessageRules};
 use wulan_payment_file::{ClusterLedger, RunError};
@@ -13,9 +15,13 @@ use wulan_types::{AccountId, AgentId, BankId, EntryPosition, PageScope};
 
 /// Older settings are still used, while they are read again in the background.
 const REFRESH_AGE: Duration = Duration::from_secs(2);
-/// No message is paid under older settings.
+/// A message or an event waits for that read if the settings are older, for up to [`REFRESH_TIMEOUT`].
+const CURRENT_AGE: Duration = Duration::from_secs(3);
+/// A short stall must not fail the calls.
+const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+/// No message is paid, and no event is written, under older settings.
 const MAX_AGE: Duration = Duration::from_secs(15);
-const RETRY_DELAY: Duration = Duration::from_millis(500);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A client verifies its receipts on one thread at a time.
 const THREADS_PER_CLIENT: usize = 2;
 
@@ -103,24 +109,37 @@ impl Terminal {
         Ok(())
     }
 
-    pub fn get_latest_settings(&self) -> Option<Arc<Settings>> {
+    fn get_latest_settings(&self) -> Option<Arc<Settings>> {
         self.settings.read().clone()
     }
 
-    /// Returns settings that are at most [`MAX_AGE`] old.
-    pub async fn read_settings(self: &Arc<Self>) -> Result<Arc<Settings>, RunError> {
-        let now = Instant::now();
-        let Some(settings) = self.get_latest_settings().filter(|own| now - own.read_at < MAX_AGE)
-        else {
-            return self.read_settings_since(now.checked_sub(MAX_AGE).unwrap_or(now)).await;
-        };
-        if now - settings.read_at > REFRESH_AGE
+    fn find_settings(&self, max_age: Duration) -> Option<Arc<Settings>> {
+        self.get_latest_settings().filter(|own| own.read_at.elapsed() < max_age)
+    }
+
+    /// Returns settings that are at most [`CURRENT_AGE`] old, and starts a refresh if one is due.
+    pub fn find_current_settings(self: &Arc<Self>) -> Option<Arc<Settings>> {
+        if self.find_settings(REFRESH_AGE).is_none()
             && let Ok(guard) = self.refresh_lock.clone().try_lock_owned()
         {
             let terminal = self.clone();
             tokio::spawn(async move { drop((terminal.refresh_settings().await, guard)) });
         }
-        Ok(settings)
+        self.find_settings(CURRENT_AGE)
+    }
+
+    /// Returns current settings or, if the cluster does not supply those, ones of up to [`MAX_AGE`].
+    pub async fn read_settings(self: &Arc<Self>) -> Result<Arc<Settings>, RunError> {
+        if let Some(settings) = self.find_current_settings() {
+            return Ok(settings);
+        }
+        let now = Instant::now();
+        let mut read = pin!(self.read_settings_since(now.checked_sub(CURRENT_AGE).unwrap_or(now)));
+        match (timeout(REFRESH_TIMEOUT, &mut read).await, self.find_settings(MAX_AGE)) {
+            (Ok(Ok(settings)), _) | (_, Some(settings)) => Ok(settings),
+            (Ok(Err(error)), None) => Err(error),
+            (Err(_), None) => read.await,
+        }
     }
 
     /// Returns settings whose read began at `min_time` or later.

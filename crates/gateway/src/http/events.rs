@@ -64,9 +64,8 @@ pub(super) async fn stream_events(
     let cursor = parse_cursor(&headers, parameters)?;
     let permit = (state.stream_permits.clone().try_acquire_owned())
         .map_err(|_| Problem::new(ProblemKind::Overload, "too many streams are open"))?;
-    let settings = state.terminal.read_settings().await.map_err(Problem::from_outage)?;
-    let mut events =
-        EventStream::new(state.terminal.clone(), settings, state.reservations.clone(), cursor);
+    state.terminal.read_settings().await.map_err(Problem::from_outage)?;
+    let mut events = EventStream::new(state.terminal.clone(), state.reservations.clone(), cursor);
     let first_page = events.read_page().await.map_err(convert_error)?;
     let later_chunks = stream::unfold((events, permit), |(mut events, permit)| async move {
         // The hub gets the error's status when it reconnects.

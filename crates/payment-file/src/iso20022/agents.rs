@@ -6,10 +6,11 @@ use wulan_types::{AccountId, AgentId, BankId};
 use super::AccountMap;
 use super::account_map::normalize_identifier;
 use super::fault::{UNKNOWN_AGENT, WithCode};
-use super::record::Record;
+use super::record::{Field, Record};
 
 /// The instructing agent, then the instructed one.
 pub const INSTRUCTION_AGENTS: [&str; 2] = ["InstgAgt", "InstdAgt"];
+const MEMBER_ID_PATH: &str = "/FinInstnId/ClrSysMmbId/MmbId";
 
 #[derive(Clone)]
 pub enum Agent {
@@ -80,6 +81,31 @@ pub fn find_agent(record: &Record, path: &str, account_map: &AccountMap) -> Resu
         (None, None, Some(bic)) => Agent::UnmappedBic(bic),
         (None, None, None) => Agent::WithoutBic(record.list_fields(&prefix)),
     }))
+}
+
+/// Returns whether the element at `path` is ambiguous, or has an identifier of another bank than `bank`.
+pub fn has_other_bank(record: &Record, path: &str, bank: BankId, account_map: &AccountMap) -> bool {
+    let is_other = |account: AccountId| account.bank != bank;
+    let is_other_bic = |text: &str| {
+        let bic = normalize_identifier(text).ok();
+        bic.and_then(|bic| account_map.find_bic_account(&bic)).is_some_and(is_other)
+    };
+    let agent_path = if path.starts_with("Assgn") { [path, "/Agt"].concat() } else { path.into() };
+    // Earlier versions have the BIC in `BIC`, and a party has it in `AnyBIC`.
+    let is_other_field = |field: Field| match field.path.strip_prefix(path) {
+        Some(rest) if rest.is_empty() || rest.starts_with('/') => {
+            let is_member_id = field.path.strip_prefix(&agent_path) == Some(MEMBER_ID_PATH);
+            is_other_bic(field.text)
+                || (rest.split('/').any(|name| name == "MmbId") && !is_member_id)
+                || ["BIC", "BICFI", "AnyBIC"]
+                    .iter()
+                    .any(|own| rest.rsplit('/').skip(1).any(|name| name == *own))
+        }
+        _ => false,
+    };
+    record.list_all_fields().any(is_other_field)
+        || find_agent(record, &agent_path, account_map)
+            .map_or(true, |agent| agent.and_then(|own| own.get_account()).is_some_and(is_other))
 }
 
 /// Returns the account of the first of `paths` that `record` has and `account_map` resolves.

@@ -6,9 +6,11 @@ use std::io::Cursor;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{BankId, Currency, Operation, RecallKind, ReferencedTransfer};
 
-use super::agents::find_agent;
+use super::agents::has_other_bank;
 use super::content::format_remittance;
+use super::elements::check_elements;
 use super::kind::MessageKind;
+use super::named_elements::{CheckedPaths, ORIGINAL_AMOUNT_PATHS};
 use super::record::Record;
 use super::references::{find_original_reference, parse_reference};
 use super::xml_reader::MessageReader;
@@ -69,6 +71,8 @@ impl DocumentBuilder {
 pub struct Document {
     kind: MessageKind,
     header: Record,
+    /// The records between the header and the transaction.
+    preamble: Vec<Record>,
     transaction: Record,
     /// Without a line end, a comment or a namespace prefix.
     pub xml: String,
@@ -80,16 +84,20 @@ impl Document {
         let mut reader = MessageReader::new(Cursor::new(text))?;
         let (kind, header) = (reader.get_kind()?, reader.read_header()?);
         let (mut builder, mut document) = (DocumentBuilder::new(kind, &reader.definition), None);
+        let mut preamble = Vec::new();
         builder.add_record(&header);
         while let Some(record) = reader.read_record()? {
             ensure!(document.is_none(), "{} follows the transaction", record.name);
             match record.name == kind.get_layout().transaction {
                 true => document = Some((builder.create_document(record), record.clone())),
-                false => builder.add_record(record),
+                false => {
+                    builder.add_record(record);
+                    preamble.push(record.clone());
+                }
             }
         }
         let (xml, transaction) = document.context("it has no transaction")?;
-        Ok(Self { kind, header, transaction, xml })
+        Ok(Self { kind, header, preamble, transaction, xml })
     }
 
     /// Returns whether it states the kind, the amount and the references that the ledger has executed.
@@ -101,7 +109,9 @@ impl Document {
                 && parse_reference(*kind, header, transaction)
                     .is_ok_and(|own| own == transfer.reference)
         };
-        if let Some(recall) = operation.get_recall() {
+        if !self.is_unambiguous() {
+            return false;
+        } else if let Some(recall) = operation.get_recall() {
             return match recall.kind {
                 RecallKind::Request => *kind == MessageKind::Recall,
                 RecallKind::Answer => *kind == MessageKind::RecallAnswer,
@@ -113,28 +123,45 @@ impl Document {
         };
         let position = credit_return.get_original_position().to_string();
         let reference = credit_return.original.entry.operation.get_reference();
+        let has_original_amount = |path: &&str| {
+            let amount = transaction.find_amount(path, currency);
+            amount.is_ok_and(|own| own.is_none_or(|own| own == credit_return.get_original_amount()))
+        };
+        let has_reason = |code: &str| code.parse().ok() == Some(credit_return.reason);
         *kind == MessageKind::Return
+            && ORIGINAL_AMOUNT_PATHS.iter().all(has_original_amount)
+            && transaction.find_text("RtrRsnInf/Rsn/Cd").is_ok_and(|own| own.is_none_or(has_reason))
             && has_transfer(&credit_return.transfer)
             && transaction.list_texts("OrgnlClrSysRef").all(|text| text.trim_ascii() == position)
             && find_original_reference(transaction)
                 .is_ok_and(|own| own.is_none() || own.as_ref() == reference)
     }
 
-    /// Returns whether it names another bank than `bank` as the one that pays. A hub that repeats
+    /// Returns whether another XML reader finds the same values, and no element that changes their meaning.
+    fn is_unambiguous(&self) -> bool {
+        let Self { kind, header, preamble, transaction, .. } = self;
+        let records = Vec::from_iter([header].into_iter().chain(preamble).chain([transaction]));
+        let is_payment = kind.is_transfer() || *kind == MessageKind::Return;
+        CheckedPaths::new(*kind, transaction).has_unique_elements(*kind, &records)
+            && !(is_payment && [header, transaction].iter().any(|own| check_elements(own).is_err()))
+    }
+
+    /// Returns whether it names another bank than `bank` as the one that sends it. A hub that repeats
     /// that agent in its answer would otherwise answer the other bank's payment.
     pub fn has_other_payer(&self, bank: BankId, account_map: &AccountMap) -> bool {
-        let is_other = |record, path| match find_agent(record, path, account_map) {
-            Ok(agent) => agent.and_then(|own| own.get_bank()).is_some_and(|own| own != bank),
-            Err(_) => true,
-        };
-        let own_paths: &[_] = match self.kind {
-            MessageKind::BankTransfer if !self.transaction.has_path_prefix("DbtrAgt/") => {
-                &["InstgAgt", "Dbtr"]
-            }
-            _ => &["InstgAgt", "DbtrAgt"],
-        };
-        is_other(&self.header, "InstgAgt")
-            || own_paths.iter().any(|path| is_other(&self.transaction, path))
+        self.has_other_agent(0, bank, account_map)
+    }
+
+    /// Like [`Self::has_other_payer`], for the bank that receives it.
+    pub fn has_other_payee(&self, bank: BankId, account_map: &AccountMap) -> bool {
+        self.has_other_agent(1, bank, account_map)
+    }
+
+    fn has_other_agent(&self, side: usize, bank: BankId, account_map: &AccountMap) -> bool {
+        let paths = &CheckedPaths::new(self.kind, &self.transaction).agents[side];
+        [&self.header, &self.transaction]
+            .iter()
+            .any(|record| paths.iter().any(|path| has_other_bank(record, path, bank, account_map)))
     }
 
     /// Returns the text that a statement shows.

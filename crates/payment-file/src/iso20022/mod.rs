@@ -12,6 +12,7 @@ mod feed_scan;
 mod followups;
 mod group_header;
 mod kind;
+mod named_elements;
 mod portable;
 mod record;
 mod references;

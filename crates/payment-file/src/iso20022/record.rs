@@ -13,6 +13,9 @@ use crate::amount::parse_decimal;
 /// Limits a tag, a text and a record.
 pub const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
 
+/// The ancestors of a checked element that the schemas let repeat.
+const REPEATABLE_NAMES: [&str; 1] = ["RtrRsnInf"];
+
 /// A leaf element, or the `Ccy` attribute that precedes one.
 pub struct Field<'a> {
     /// Relative to the record.
@@ -123,12 +126,50 @@ impl Record {
         self.fields.iter().any(|(range, ..)| self.arena[range.clone()].starts_with(prefix))
     }
 
-    /// Returns the trimmed text of an element that may occur once.
+    /// Lists the path of each element, in the order of the start tags.
+    pub(super) fn list_element_paths(&self) -> impl Iterator<Item = &str> {
+        let mut open_depth = 0;
+        self.list_all_fields().flat_map(move |field| {
+            let path = field.path.strip_suffix("/@Ccy").unwrap_or(field.path);
+            let ends = path.match_indices('/').map(|(index, _)| index).chain([path.len()]);
+            let shared_depth = field.shared_depth.min(open_depth);
+            open_depth = ends.clone().count();
+            ends.skip(shared_depth).map(move |end| &path[..end])
+        })
+    }
+
+    /// Returns the trimmed text of an element that may occur once. It fails if another XML reader
+    /// could find other text: in a child of the element, or in a second one of its ancestors.
     pub fn find_text(&self, path: &str) -> Result<Option<&str>> {
-        let mut texts = self.list_texts(path);
-        let text = texts.next();
-        ensure!(texts.next().is_none(), "{path} occurs more than once");
-        Ok(text.map(str::trim_ascii))
+        let top_name = path.split_once('/').map_or(path, |(name, _)| name);
+        let (mut text, mut found_depth) = (None, 0);
+        for (range, text_range, shared_depth) in &self.fields {
+            let own_path = &self.arena[range.clone()];
+            if !own_path.starts_with(top_name) {
+                continue;
+            }
+            let names = path.split('/').zip(own_path.split('/'));
+            let depth = names.take_while(|(left, right)| left == right).count();
+            let repeated_name = path.split('/').nth(*shared_depth);
+            if let Some(name) = repeated_name.filter(|_| *shared_depth < depth.min(found_depth))
+                && !REPEATABLE_NAMES.contains(&name)
+            {
+                let names = Vec::from_iter(path.split('/').take(shared_depth + 1));
+                bail!("{} occurs more than once", names.join("/"));
+            }
+            found_depth = found_depth.max(depth);
+            match own_path.strip_prefix(path) {
+                Some("") => {
+                    let own_text = self.arena[text_range.clone()].trim_ascii();
+                    ensure!(text.replace(own_text).is_none(), "{path} occurs more than once");
+                }
+                Some(rest) if rest.starts_with('/') && rest != "/@Ccy" => {
+                    bail!("{path} has the child {}, expected only text", &rest[1..])
+                }
+                _ => {}
+            }
+        }
+        Ok(text)
     }
 
     pub fn require_text(&self, path: &str) -> Result<&str> {

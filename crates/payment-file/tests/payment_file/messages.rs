@@ -102,8 +102,11 @@ async fn an_element_that_may_restrict_settlement_is_refused() {
         ("", "<AddtlDtTm><NotBfr>2028</NotBfr></AddtlDtTm>", "AddtlDtTm/NotBfr"),
         ("", "<PmtCond/>", "PmtCond"),
     ] {
-        let error =
-            Harness::new().pay_text(&format_payment(&[DATE, header].concat(), elements)).await;
+        let text = match header.strip_prefix("<SttlmInf>") {
+            Some(rest) => format_payment(DATE, elements).replace("</SttlmInf>", rest),
+            None => format_payment(&[DATE, header].concat(), elements),
+        };
+        let error = Harness::new().pay_text(&text).await;
         assert!(error.contains(&format!("it has {expected},")), "{error}");
     }
 }

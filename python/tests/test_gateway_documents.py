@@ -1,0 +1,179 @@
+"""Whatever a gateway passes on as a message reads, to another XML parser, as what has settled."""
+
+import copy
+import random
+import time
+from xml.etree import ElementTree
+
+import pytest
+from hub import Hub, run_gateway
+from iso_messages import BICS, create_uetr, format_agent, format_pacs_008
+from local_cluster import run_cluster
+
+NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:"
+SENDER, RECEIVER, OTHER_BANK = 2, 1, 0
+MUTATION_COUNT = 300
+AMOUNT = '<{0} Ccy="EUR">0.01</{0}>'
+HEADER = "<GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>"
+# The bound on a gateway's delay, while the cluster answers.
+DIRECTORY_DELAY_S = 5
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with run_cluster(tmp_path_factory.mktemp("cluster"), has_gateways=True) as cluster:
+        yield cluster
+
+
+def format_document(kind, uetr):
+    """Return a valid message from SENDER to RECEIVER over one cent."""
+    sender, receiver = (format_agent("Agt", bank) for bank in (SENDER, RECEIVER))
+    assignment = (
+        f"<Assgnmt><Id>A</Id><Assgnr>{sender}</Assgnr><Assgne>{receiver}</Assgne></Assgnmt>"
+    )
+    payer, payee = (RECEIVER, SENDER) if kind in ("return", "answer") else (SENDER, RECEIVER)
+    agents = format_agent("DbtrAgt", payer) + format_agent("CdtrAgt", payee)
+    payment = f"<PmtId><UETR>{uetr}</UETR></PmtId>{AMOUNT.format('IntrBkSttlmAmt')}"
+    original, parties = f"<OrgnlUETR>{uetr}</OrgnlUETR>", f"<OrgnlTxRef>{agents}</OrgnlTxRef>"
+    definition, root_name, content = {
+        "payment": (
+            "pacs.008.001.08",
+            "FIToFICstmrCdtTrf",
+            f"{HEADER}<CdtTrfTxInf>{payment}{format_agent('InstgAgt', SENDER)}{agents}"
+            "<RmtInf><Ustrd>text</Ustrd></RmtInf></CdtTrfTxInf>",
+        ),
+        "bank payment": (
+            "pacs.009.001.08",
+            "FICdtTrf",
+            f"{HEADER}<CdtTrfTxInf>{payment}{format_agent('Dbtr', SENDER)}"
+            f"{format_agent('Cdtr', RECEIVER)}</CdtTrfTxInf>",
+        ),
+        "return": (
+            "pacs.004.001.09",
+            "PmtRtr",
+            f"{HEADER}<TxInf><RtrId>{uetr[-12:]}</RtrId>{original}"
+            f"{AMOUNT.format('OrgnlIntrBkSttlmAmt')}{AMOUNT.format('RtrdIntrBkSttlmAmt')}"
+            f"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf>{parties}</TxInf>",
+        ),
+        "recall": (
+            "camt.056.001.08",
+            "FIToFIPmtCxlReq",
+            f"{assignment}<Undrlyg><TxInf>{original}{parties}</TxInf></Undrlyg>",
+        ),
+        "answer": (
+            "camt.029.001.09",
+            "RsltnOfInvstgtn",
+            f"{assignment}<CxlDtls><TxInfAndSts>{original}{parties}</TxInfAndSts></CxlDtls>",
+        ),
+    }[kind]
+    root = f"<{root_name}>{content}</{root_name}>"
+    return f'<Document xmlns="{NAMESPACE}{definition}">{root}</Document>'
+
+
+def read_values(document, kind):
+    """Return the text content of the first element with each checked name, or of its BIC."""
+    names = {
+        "payment": ["UETR", "IntrBkSttlmAmt", "InstgAgt", "DbtrAgt", "CdtrAgt"],
+        "bank payment": ["UETR", "IntrBkSttlmAmt", "Dbtr", "Cdtr"],
+        "return": ["RtrId", "OrgnlUETR", "OrgnlIntrBkSttlmAmt", "RtrdIntrBkSttlmAmt"],
+    }.get(kind, ["Assgnr", "Assgne"])
+    names += [] if "payment" in kind else ["DbtrAgt", "CdtrAgt"]
+    elements = (document.find(f".//{{*}}{name}") for name in names)
+    return ["".join(next(own.iterfind(".//{*}BICFI"), own).itertext()) for own in elements]
+
+
+def mutate_document(text, generator):
+    """Put a false value into an element, into a new child of it, or into a copy anywhere."""
+    document = ElementTree.fromstring(text.replace(" xmlns=", " namespace="))
+    elements = list(document.iter())[2:]
+    original = generator.choice(elements)
+    element = generator.choice([original, copy.deepcopy(original), copy.deepcopy(original)])
+    leaf = generator.choice([own for own in element.iter() if not len(own)])
+    value = {"Amt": "1000000.00", "CFI": BICS[OTHER_BANK]}.get(leaf.tag[-3:], create_uetr(0))
+    leaf.text = None
+    (ElementTree.SubElement(leaf, "a") if generator.random() < 0.4 else leaf).text = value
+    if element is not original:
+        parent = next(own for own in document.iter() if original in own)
+        parent = generator.choice([parent, generator.choice([own for own in elements if len(own)])])
+        parent.insert(generator.randint(0, len(parent)), element)
+    return ElementTree.tostring(document, "unicode").replace(" namespace=", " xmlns=")
+
+
+def send_documents(network, kind, documents):
+    """Send each document, by its UETR, and return the position of each."""
+    client, (source, target) = network.create_client(SENDER), (f"{SENDER}-5", f"{RECEIVER}-5")
+    if kind == "return":
+        payer = network.create_client(RECEIVER)
+        credits = [payer.sign_transfer(target, source, 1, reference=uetr) for uetr in documents]
+        receipts = [result.receipt for result in payer.submit_requests(credits)]
+        requests = [
+            client.sign_return(receipt, reason="AC04", reference=uetr[-12:], remittance=text)
+            for receipt, (uetr, text) in zip(receipts, documents.items(), strict=True)
+        ]
+    elif "payment" in kind:
+        requests = [
+            client.sign_transfer(source, target, 1, text, reference=uetr)
+            for uetr, text in documents.items()
+        ]
+    else:
+        requests = [
+            client.sign_recall(source, target, 1, text, reference=uetr, is_answer=kind == "answer")
+            for uetr, text in documents.items()
+        ]
+    return ["{}:{}".format(*own.receipt.position) for own in client.submit_requests(requests)]
+
+
+@pytest.mark.parametrize(
+    ("seed", "kind"), list(enumerate(["payment", "bank payment", "return", "recall", "answer"], 1))
+)
+def test_a_mutated_message_has_the_values_of_the_ledger_or_is_substituted(network, seed, kind):
+    generator = random.Random(seed)
+    uetrs = [create_uetr(1_000 * seed + number) for number in range(MUTATION_COUNT)]
+    documents = {uetr: mutate_document(format_document(kind, uetr), generator) for uetr in uetrs}
+    documents[uetrs[0]] = format_document(kind, uetrs[0])
+    pending = dict(zip(send_documents(network, kind, documents), uetrs, strict=True))
+    events = Hub(network.gateway_urls[RECEIVER]).stream_events()
+    while pending:
+        event = next(events)
+        uetr = pending.pop(event.get("position"), None)
+        assert uetr != uetrs[0] or event.get("content") == "message"
+        if uetr and event.get("content") == "message":
+            expected = read_values(ElementTree.fromstring(format_document(kind, uetr)), kind)
+            assert read_values(event[0], kind) == expected, documents[uetr]
+
+
+@pytest.mark.parametrize(
+    ("number", "elements"),
+    [
+        (1, "<XpryDtTm><a>2020-01-01T00:00:00Z</a></XpryDtTm>"),
+        (2, '<IntrBkSttlmAmt Ccy="EUR"><a>1000000.00</a></IntrBkSttlmAmt>'),
+        (3, "<DbtrAgt><BrnchId><Id>1</Id></BrnchId></DbtrAgt>"),
+    ],
+)
+def test_an_ambiguous_transaction_is_not_paid(network, number, elements):
+    message = format_pacs_008((number, "1")).replace("</PmtId>", "</PmtId>" + elements)
+    message = message.replace('<IntrBkSttlmAmt Ccy="EUR">1<', "<IntrBkSttlmAmt>1<", number == 2)
+    assert Hub(network.gateway_urls[0]).read_statuses(message)[0].startswith("RJCT")
+
+
+def test_a_quiet_gateway_follows_the_directory_in_events_and_payments(network, tmp_path):
+    bic = "EEEEDEFFXXX"
+    network.submit_proposal(tmp_path, "agents", "--set", f"{bic}={SENDER}-7")
+    (tmp_path / "later").mkdir()
+    paths = network.create_approved_proposal(tmp_path / "later", "agents", "--set", f"{bic}=3-7")
+    with run_gateway(network) as payer_url, run_gateway(network, bank=RECEIVER) as payee_url:
+        events = Hub(payee_url).stream_events()
+        assert Hub(payer_url).read_statuses(format_pacs_008((10, "1"))) == ["ACSC"]
+        next(own for own in events if own.get("reference") == create_uetr(10))
+        network.run_command(
+            "admin", "submit", *paths, key_path=network.directory / "bank-0/admin.key"
+        )
+        time.sleep(DIRECTORY_DELAY_S + 2)
+        message = format_pacs_008((11, "1")).replace(BICS[1], bic)
+        assert Hub(payer_url).read_statuses(message) == ["ACSC"]
+        uetr = create_uetr(12)
+        document = format_document("payment", uetr).replace(BICS[SENDER], bic)
+        send_documents(network, "payment", {uetr: document})
+        event = next(own for own in events if own.get("reference") == uetr)
+        events.close()
+    assert (network.read_credit("3-7"), event.get("content")) == (100, "substitute")
