@@ -61,6 +61,12 @@ This entry once called the rest impossible to fix. A model that had not written 
 Once a peer has sent an unproven block, no skip passes the end of its segment or the next change (`no_skip_passes_an_agreed_header_above_an_unproven_block`).
 These tests drive the fill alone. `blocks_below_a_gap_are_fetched_up_to_the_last_agreed_segment_id` checks the segment id in a simulated cluster.
 
+## Sources that run in turns
+
+A model that checked the known issues ran two sources in turns, and 16 to 99 blocks stayed uncopied. The fill now keeps the answers for its 256 highest unproven heights.
+After an unproven block it tries the heights that it had skipped above it, and each later pass stops at the highest, so all sources vouch for the same one.
+`answers_of_sources_that_run_in_turns_add_up` shows it.
+
 ## What remains
 
 A block stays uncopied if all of this holds: keys have changed since it, its child is lost, no peak, segment id or key change proves it, and at most f members vouch for it.
@@ -69,7 +75,6 @@ It stays on its sources, the member reports the gap, and its fault margin is one
 **Fixable, and not fixed.** The fill weighs one height at a time, so it misses evidence that is spread out:
 
 - A member that vouches for an unproven block also vouches for its ancestors. Members that vouch at different heights of one chain could together be f + 1.
-- Answers are forgotten when the fill moves to another height, so sources that are never up at the same time do not add up.
 - A header proves its parent even if its own batches are lost, but the fill uses only the headers of stored blocks and key changes.
 
 **Impossible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.

@@ -26,4 +26,7 @@ and the member is healthy until then. Damage that keeps a file's end is left to 
 **Tests.** `file_check::*` in the storage tests. On four processes, the deletion of an old bucket's files lowered the margin after 1 s, and a replacement of the other archive's disks then lost nothing.
 Without the two threads, 9 of these 11 tests failed, including all five that came with this fix.
 
-**In 0.5.0** this is a stated limit: the margin holds as of the scrub, whose age the status shows.
+**In 0.5.0** the margin holds as of the scrub, whose age the status shows. A model that checked the known issues overwrote 100 remittances in a small history, and the margin was still 1 after 40 s.
+
+**In 0.6.0** a pass starts again after ten times its duration, which is between 10 s and an hour. That costs up to 1 MB/s of reads while the history is below 3.6 GB.
+`test_default_scrub_soon_finds_damage_in_a_small_history_and_its_states` shows it. In a large history, damage still stays unknown until it is read.

@@ -81,3 +81,24 @@ def test_start_on_a_full_disk_defers_a_write_until_it_has_pruned(tmp_path, file_
         cluster.wait_until(
             f"{file_name} is written", lambda: os.path.exists(path) and os.path.getsize(path)
         )
+
+
+def test_start_on_a_full_disk_prunes_expired_segments_above_its_snapshot(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        # No snapshot is due, as none was committed while release 0.5.0 filled a disk.
+        for path in tmp_path.glob("**/genesis.json"):
+            genesis = json.loads(path.read_text())
+            genesis["parameters"]["snapshot_interval_us"] = 3_600_000_000
+            path.write_text(json.dumps(genesis))
+        for member in cluster.members:
+            cluster.erase_data(member)
+        cluster.start_replicas(cluster.members)
+        cluster.start_pruning("--waive-archives")
+        height = cluster.pay_transfers(2, 3, 300, 50_000)
+        cluster.pay_until("it has expired", lambda: cluster.get_watermark(0) > height)
+        cluster.wait_for_sealing(height, 0)
+        assert not cluster.get_status(0)["snapshot_height"]
+        cluster.stop_replicas([0], signal.SIGTERM)
+        start_on_full_disk(cluster, 0)
+        cluster.wait_until("member 0 is ready", lambda: cluster.get_status(0).get("is_ready"))
+        cluster.pay_transfers(0, 1, 1, 10)

@@ -21,8 +21,8 @@ pub struct ArchiveConfig {
     pub import_directory: Option<PathBuf>,
     /// The Unix socket through which the replica reads the archive.
     pub socket_file: PathBuf,
-    /// Lower heights that the archive lacks are neither reported nor fetched. Set it if the
-    /// consortium has deleted blocks that no archive holds.
+    /// Lower heights that the archive lacks are not reported, though still fetched if a peer has them.
+    /// Set it if the consortium has deleted blocks that no archive holds.
     pub start_height: Height,
     /// The scrub reads and verifies the whole archive once in this time.
     pub scrub_period_s: u64,

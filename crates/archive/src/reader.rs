@@ -20,9 +20,9 @@ const MAX_OPEN_SEGMENTS: usize = 64;
 /// A repair may add remittances to a segment, which its cached footers would hide.
 const MAX_OPEN_TIME: Duration = Duration::from_secs(5);
 
-/// The segments of one archive. They do not overlap. Calls block.
+/// The segments of one archive. They may overlap. Calls block.
 pub trait SegmentCatalog: Send + Sync {
-    /// Returns the first segment that ends at or above `height`.
+    /// Returns a segment with `height`, or else the first one above it.
     fn find_segment(&self, height: Height) -> io::Result<Option<Segment>>;
 
     fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource>;

@@ -44,6 +44,7 @@ impl Storage {
             MaintenanceTask::Check => maintenance.checker.lock().run_step(history, now),
             MaintenanceTask::Scrub => {
                 let mut scrubber = maintenance.scrubber.lock();
+                scrubber.committee.clone_from(&maintenance.committee.lock());
                 let result = scrubber.run_step(history, &self.manifest, now);
                 let mut gauges = maintenance.gauges.lock();
                 gauges.scrub_pass_count = scrubber.pass_count;

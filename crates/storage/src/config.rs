@@ -55,6 +55,11 @@ impl StorageConfig {
         }
     }
 
+    /// Returns the free space below which only the log, the snapshots and the sealing may write.
+    pub fn get_growth_limit_bytes(&self, disk_bytes: u64) -> u64 {
+        self.get_reserve_bytes(disk_bytes).saturating_mul(2)
+    }
+
     pub(crate) fn get_reserve_bytes(&self, disk_bytes: u64) -> u64 {
         self.reserve_bytes.unwrap_or((disk_bytes / 10).min(4096 * MEBIBYTE))
     }

@@ -25,7 +25,9 @@ pub use config::StorageConfig;
 pub use directory::HistoryDirectory;
 pub use error::StorageError;
 pub use log::{Log, Recovery, ReplaySummary, SteppedLog};
-pub use snapshots::{CheckpointStore, SnapshotLeases, SnapshotStore, adopt_chain_state};
+pub use snapshots::{
+    CheckpointStore, SnapshotLeases, SnapshotStore, adopt_chain_state, verify_chain_state,
+};
 pub use statistics::{HistoryHealth, StorageStatistics};
 pub use storage::Storage;
 pub use store::Store;

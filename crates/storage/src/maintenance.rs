@@ -43,6 +43,7 @@ pub(crate) struct Maintenance {
     pub(crate) refill: Mutex<ArchiveRefill>,
     pub(crate) pruned_watermark: Mutex<Height>,
     pub(crate) gauges: Mutex<Gauges>,
+    pub(crate) committee: Mutex<Option<std::sync::Arc<wulan_types::Committee>>>,
 }
 
 impl Maintenance {
@@ -51,6 +52,7 @@ impl Maintenance {
             checker: Mutex::default(),
             scrubber: Scrubber::new(config.scrub_period_s, manifest.scrub).into(),
             refill: Mutex::default(),
+            committee: Mutex::default(),
             pruned_watermark: Mutex::default(),
             gauges: Gauges { scrub_verified_at: manifest.scrub.verified_at, ..Gauges::default() }
                 .into(),

@@ -8,6 +8,7 @@ use crate::StorageConfig;
 use crate::file_system::DiskSpace;
 
 const MIN_LOG_BYTES: u64 = 4 << 20;
+const MIN_BACKLOG_BYTES: u64 = 32 << 20;
 const SAMPLE_INTERVAL: Micros = 60 * SECOND;
 /// A trend needs this many samples, since the log and the snapshots grow and shrink in cycles.
 const MIN_SAMPLE_COUNT: usize = 10;
@@ -27,6 +28,8 @@ pub(crate) struct SpaceStatus {
     pub is_full: bool,
     /// Whether the start found too little space for the log. The disk then counts as full.
     pub is_log_waiting: bool,
+    /// How far the segments may trail the log. A snapshot's commit must write that much on a full disk.
+    pub max_backlog_bytes: u64,
 }
 
 #[derive(Default)]
@@ -61,7 +64,8 @@ impl SpaceMonitor {
             );
         }
         status.free_bytes = free_bytes;
-        status.can_grow = !is_disk_full && free_bytes >= reserve_bytes.saturating_mul(2);
+        status.max_backlog_bytes = MIN_BACKLOG_BYTES.max(reserve_bytes / 4);
+        status.can_grow = !is_disk_full && free_bytes >= config.get_growth_limit_bytes(total_bytes);
         status.is_low = !status.can_grow
             || free_bytes < reserve_bytes.saturating_add(total_bytes / 10)
             || status.seconds_until_full.is_some_and(|seconds| seconds < WARNING_DURATION_S);

@@ -92,6 +92,11 @@ impl Storage {
         self.history.attach_archive(archive);
     }
 
+    /// Lets the scrub verify the chain states. It must know every key change before a later snapshot.
+    pub fn set_committee(&self, committee: Arc<wulan_types::Committee>) {
+        *self.maintenance.committee.lock() = Some(committee);
+    }
+
     /// Returns whether the start found no space for the log, and pruning has not freed enough yet.
     pub fn awaits_space(&self) -> bool {
         self.space.lock().status.is_log_waiting

@@ -170,6 +170,9 @@ pub struct Environment {
     /// The heights of which the own archive has a verified copy. Empty while it is down or absent.
     #[serde(default)]
     pub archived_heights: Vec<std::ops::RangeInclusive<crate::Height>>,
+    /// Whether an archive is installed, and does not answer or cannot reach its location.
+    #[serde(default)]
+    pub is_archive_down: bool,
     /// Whether the process has started on a full disk, and may store nothing until it has pruned.
     #[serde(default)]
     pub awaits_space: bool,

@@ -1,6 +1,7 @@
 //! The archive process. Four threads share one state: they watch the location, upload sealed
 //! segments, look for losses, and repair them. So a long restore delays no attestation.
 
+mod inspection;
 mod repair;
 mod scrub;
 mod segments;
@@ -8,8 +9,11 @@ mod state;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod watched_source;
+mod writes;
 
 use std::io;
+use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
@@ -21,16 +25,19 @@ use self::repair::RepairSchedule;
 use self::scrub::ScrubSchedule;
 use self::segments::HeightLocks;
 use self::state::{MAX_CONFIRMATION_AGE, State, Task};
-use crate::assembly::{Assembler, Peers};
+use crate::assembly::Assembler;
 use crate::remote::{Server, Service};
+use crate::store::Inventory;
 use crate::{
-    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, LegacyArchiveReader,
-    LocalHistory, SegmentCatalog,
+    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, Heights,
+    LegacyArchiveReader, LocalHistory, SegmentCatalog,
 };
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ERROR_DELAY: Duration = Duration::from_secs(2);
+/// A file that cannot be read is left alone for this long, since the error may be transient.
+const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// The member whose history is archived. Each call reads the current state.
 pub trait Member: Send + Sync + 'static {
@@ -40,6 +47,8 @@ pub trait Member: Send + Sync + 'static {
     fn get_imported_archive(&self) -> Option<Arc<LegacyArchiveReader>> {
         None
     }
+    /// Returns the free space that the replica needs, if `directory` is on its volume.
+    fn find_reserved_bytes(&self, directory: &Path) -> Option<u64>;
     fn read_key_history(&self) -> Result<KeyHistory>;
     /// Keeps the changes that only archived blocks have shown, for the next process.
     fn store_key_history(&self, history: &KeyHistory);
@@ -54,7 +63,16 @@ impl ArchiveProcess {
     pub fn start_threads(config: &ArchiveConfig, member: impl Member) -> Result<Option<Self>> {
         let archiver = Arc::new(Archiver::open(config, Box::new(member))?);
         let Some(server) = Server::bind_socket(config)? else { return Ok(None) };
-        archiver.watch_location()?;
+        while let Err(error) = archiver.watch_location() {
+            archiver.confirm_identity()?;
+            let has_read_inventory = archiver.state.lock().saved_inventory.is_some();
+            // A full volume must not keep the archive from serving its history.
+            if has_read_inventory {
+                break;
+            }
+            tracing::warn!(%error, "cannot read the inventory");
+            std::thread::sleep(MONITOR_INTERVAL);
+        }
         // The object store creates files with the umask's mode, so the directory must protect them.
         if let Some(directory) = config.get_directory() {
             wulan_storage::file_system::restrict_permissions(directory);
@@ -92,6 +110,13 @@ struct Archiver {
     key_history: Mutex<KeyHistory>,
     height_locks: HeightLocks,
     inventory_lock: Mutex<()>,
+    space_lock: Mutex<()>,
+    unreadable_timeout: Duration,
+    started_at: SystemTime,
+}
+
+fn get_last_change_height(history: &KeyHistory) -> wulan_types::Height {
+    history.get_changes().last().map_or(0, |change| change.certificate.header.height)
 }
 
 fn get_unix_time_s() -> u64 {
@@ -108,14 +133,19 @@ impl Archiver {
             state.last_height = state.last_height.max(*run.end());
             state.attempted_heights.insert(run.clone());
         }
+        let key_history = member.read_key_history()?;
+        state.last_change_height = get_last_change_height(&key_history);
         Ok(Self {
             config: config.clone(),
             store: ArchiveStore::open(config)?,
             state: state.into(),
-            key_history: member.read_key_history()?.into(),
+            key_history: key_history.into(),
             member,
             height_locks: HeightLocks::default(),
             inventory_lock: Mutex::default(),
+            space_lock: Mutex::default(),
+            unreadable_timeout: UNREADABLE_TIMEOUT,
+            started_at: SystemTime::now(),
         })
     }
 
@@ -155,17 +185,37 @@ impl Archiver {
         }
     }
 
+    /// Returns `None` once the inventory has been unreadable for `unreadable_timeout`.
+    fn read_inventory(&self) -> Result<Option<Inventory>> {
+        let mut result = self.store.read_inventory();
+        self.confirm_identity()?;
+        // The volume may have been absent during the read, and not during the check.
+        if result.as_ref().ok() != self.state.lock().saved_inventory.as_ref() {
+            result = self.store.read_inventory();
+            self.confirm_identity()?;
+        }
+        let since = &mut self.state.lock().inventory_unreadable_since;
+        *since = result.is_err().then(|| since.unwrap_or_else(Instant::now));
+        match result {
+            Err(_) if since.is_some_and(|time| time.elapsed() >= self.unreadable_timeout) => {
+                Ok(None)
+            }
+            result => Ok(Some(result.context("cannot read inventory.json")?)),
+        }
+    }
+
     /// Checks the identity, and saves the inventory or notices that the volume was replaced.
     fn watch_location(&self) -> Result<()> {
         let _guard = self.inventory_lock.lock();
-        let stored = self.store.read_inventory();
-        self.confirm_identity()?;
-        let (stored, mut state) = (stored?, self.state.lock());
-        state.record_stored_inventory(stored.clone());
+        let (stored, mut state) = (self.read_inventory()?, self.state.lock());
+        match &stored {
+            Some(stored) => state.record_stored_inventory(stored.clone()),
+            None => state.listed_heights.clear(),
+        }
         state.confirmed_at = Some(Instant::now());
         let inventory = state.inventory.clone();
         drop(state);
-        if inventory != stored {
+        if stored.as_ref() != Some(&inventory) {
             self.store.write_inventory(&inventory)?;
             self.state.lock().saved_inventory = Some(inventory);
         }
@@ -176,18 +226,40 @@ impl Archiver {
     fn merge_key_history(&self, other: &KeyHistory) -> Result<KeyHistory> {
         let mut history = self.key_history.lock();
         history.add_changes(other.get_changes())?;
+        self.state.lock().last_change_height = get_last_change_height(&history);
         Ok(history.clone())
+    }
+
+    /// Adds the changes that only archived or fetched blocks have shown. The earlier blocks were
+    /// accepted on keys that these have retired, so they are proven again.
+    fn adopt_archived_changes(&self, other: &KeyHistory) -> Result<KeyHistory> {
+        let known_count = self.key_history.lock().get_change_count();
+        let history = self.merge_key_history(other)?;
+        if history.get_change_count() > known_count {
+            self.state.lock().inventory.proven_heights.remove(0..=get_last_change_height(&history));
+            self.member.store_key_history(&history);
+        }
+        Ok(history)
+    }
+
+    /// Exchanges the key changes with `assembler`, and tells it which own blocks are proven.
+    fn update_assembler(&self, assembler: &mut Assembler) -> Result<()> {
+        self.merge_key_history(&self.member.read_key_history()?)?;
+        assembler.key_history = self.adopt_archived_changes(&assembler.key_history)?;
+        assembler.proven_heights = self.state.lock().inventory.proven_heights.clone();
+        Ok(())
     }
 
     /// A replica stores a key change before any later certificate, so the keys cover all of `local`.
     fn create_assembler(&self, mut local: LocalHistory) -> Result<Assembler> {
         local.readers.extend(self.member.get_imported_archive().map(|archive| archive as _));
-        Ok(Assembler {
-            member: self.member.get_replica_id(),
-            key_history: self.merge_key_history(&self.member.read_key_history()?)?,
-            local,
-            peers: Peers::default(),
-        })
+        let key_history = self.merge_key_history(&self.member.read_key_history()?)?;
+        let mut assembler = Assembler::new(self.member.get_replica_id(), key_history, local);
+        let state = self.state.lock();
+        assembler.own_archive = Some(self.store.clone());
+        assembler.proven_heights = state.inventory.proven_heights.clone();
+        assembler.closed_height = state.last_height;
+        Ok(assembler)
     }
 }
 
@@ -204,6 +276,17 @@ impl Service for Archiver {
             state.listed_heights.clear();
             io::Error::other(format!("{error:#}"))
         })
+    }
+
+    fn confirm_absence(&self, heights: &Heights) -> io::Result<()> {
+        let create_error = || io::Error::other("the listing lacks an archived segment");
+        if self.state.lock().may_have_heights(heights) { Err(create_error()) } else { Ok(()) }
+    }
+
+    fn confirm_proof(&self, heights: &Heights) -> io::Result<()> {
+        let cause = "the segment precedes a key change, and no later block has proven it yet";
+        let create_error = || io::Error::new(io::ErrorKind::InvalidData, cause);
+        if self.state.lock().may_be_forged(heights) { Err(create_error()) } else { Ok(()) }
     }
 
     fn get_status(&self) -> ArchiveStatus {

@@ -3,11 +3,13 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
+use wulan_storage::history::Segment;
 use wulan_types::Height;
 
 use super::state::subtract_heights;
 use super::{Archiver, POLL_INTERVAL};
 use crate::assembly::Peers;
+use crate::remote::Service;
 use crate::{CheckDepth, CheckResult, HeightSet};
 
 const MIN_RETRY_DELAY: Duration = Duration::from_secs(2);
@@ -16,11 +18,20 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(3_600);
 const FAILED_TIME_DIVISOR: u32 = 5;
 /// The replica never seals a segment with a lost block. Its other blocks are archived after this.
 const UNSEALED_TIMEOUT: Duration = Duration::from_secs(600);
+/// The time that a peer may take without supplying verified data. One that exceeds the first may be
+/// the only source, so it gets the second if anything is still lacking.
+const PEER_TIMEOUTS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
+/// How often the peers are asked for the heights below `start_height`.
+const OPTIONAL_INTERVAL: Duration = Duration::from_secs(60);
 /// Leaves room for sums of heights.
 const MAX_HEIGHT: Height = Height::MAX / 2;
 
 pub(super) struct RepairSchedule {
     next_pass_at: Instant,
+    /// What the latest pass has left incomplete. Another loss need not wait for `next_pass_at`.
+    failed_heights: HeightSet,
+    finished_at: Instant,
+    next_optional_pass_at: Instant,
     /// The heights that waited for their upload at `pending_since`.
     pending_heights: HeightSet,
     pending_since: Instant,
@@ -33,6 +44,9 @@ impl RepairSchedule {
         let now = Instant::now();
         Self {
             next_pass_at: now,
+            failed_heights: HeightSet::new(),
+            finished_at: now,
+            next_optional_pass_at: now,
             pending_heights: HeightSet::new(),
             pending_since: now,
             error: None,
@@ -41,7 +55,7 @@ impl RepairSchedule {
 
     pub fn run_step(&mut self, archiver: &Archiver) -> Result<Duration> {
         let result = match archiver.run_requested_check() {
-            None if Instant::now() >= self.next_pass_at => Some(self.run_pass(archiver)),
+            None => self.run_pass(archiver),
             result => result,
         };
         if let Some(result) = result {
@@ -50,58 +64,116 @@ impl RepairSchedule {
         self.error.clone().map_or(Ok(POLL_INTERVAL), |error| Err(anyhow!(error)))
     }
 
-    fn run_pass(&mut self, archiver: &Archiver) -> Result<()> {
-        let (started_at, state) = (Instant::now(), archiver.state.lock());
-        let (incomplete, mut skipped) =
-            (state.list_incomplete_heights(), state.list_heights_to_upload());
+    /// Returns `None` if no pass is due.
+    fn run_pass(&mut self, archiver: &Archiver) -> Option<Result<()>> {
+        let (started_at, incomplete) = (Instant::now(), archiver.list_heights_to_repair());
+        let state = archiver.state.lock();
+        let (optional, mut skipped) =
+            (state.list_optional_heights(), state.list_heights_to_upload());
         drop(state);
+        let new_losses = subtract_heights(incomplete.clone(), &(&skipped | &self.failed_heights));
+        if started_at < self.next_pass_at
+            && (new_losses.is_empty() || started_at < self.finished_at + MIN_RETRY_DELAY)
+        {
+            return None;
+        }
         if self.pending_since.elapsed() >= UNSEALED_TIMEOUT {
             let overdue = std::mem::replace(&mut self.pending_heights, skipped.clone());
             (skipped, self.pending_since) = (subtract_heights(skipped, &overdue), started_at);
         }
-        let heights = subtract_heights(incomplete, &skipped);
+        let mut heights = subtract_heights(incomplete, &skipped);
+        if started_at >= self.next_optional_pass_at && !optional.is_empty() {
+            self.next_optional_pass_at = started_at + OPTIONAL_INTERVAL;
+            heights.extend(optional);
+        }
         if heights.is_empty() {
-            return Ok(());
+            return Some(Ok(()));
         }
         let result = archiver.repair_heights(&heights);
-        let remaining = &archiver.state.lock().list_incomplete_heights() & &heights;
-        let failed_time = if remaining == heights { started_at.elapsed() } else { Duration::ZERO };
+        self.failed_heights = &archiver.list_heights_to_repair() & &heights;
+        let has_failed = self.failed_heights == heights;
+        let failed_time = if has_failed { started_at.elapsed() } else { Duration::ZERO };
         let delay = (failed_time * FAILED_TIME_DIVISOR).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
-        self.next_pass_at = Instant::now() + delay;
-        result.map(drop)
+        self.finished_at = Instant::now();
+        self.next_pass_at = self.finished_at + delay;
+        Some(result.map(drop))
     }
 }
 
 impl Archiver {
-    /// Returns the count of peers that have not failed. An error in one run does not end the pass.
+    fn list_heights_to_repair(&self) -> HeightSet {
+        let suspects = self.store.known_segments.lock().list_suspects();
+        let mut heights = self.state.lock().list_incomplete_heights();
+        heights.extend(suspects.iter().map(Segment::get_heights));
+        heights
+    }
+
+    /// Returns the count of peers that have not failed.
     fn repair_heights(&self, heights: &HeightSet) -> Result<usize> {
-        // The upload reports an unreadable data directory.
-        let mut assembler =
-            self.create_assembler(self.member.open_history().unwrap_or_default())?;
+        let (result, has_slow_peer) = self.run_repair_round(heights, PEER_TIMEOUTS[0])?;
+        let state = self.state.lock();
+        let lacking =
+            subtract_heights(state.list_incomplete_heights(), &state.list_heights_to_upload());
+        drop(state);
+        match has_slow_peer && heights.iter().any(|run| lacking.overlaps(run)) {
+            true => self.run_repair_round(heights, PEER_TIMEOUTS[1])?.0,
+            false => result,
+        }
+    }
+
+    /// An error in one run does not end the round. Also returns whether a peer has timed out.
+    fn run_repair_round(
+        &self,
+        heights: &HeightSet,
+        peer_timeout: Duration,
+    ) -> Result<(Result<usize>, bool)> {
+        let mut assembler = self.create_local_assembler()?;
         let change_count = assembler.key_history.get_change_count();
         let catalogs = self.member.connect_to_peers(&assembler.key_history)?;
-        assembler.peers = Peers::new(catalogs, self.member.get_identity().cluster_id);
-        let results = heights.iter().map(|run| self.archive_heights(&mut assembler, run.clone()));
-        Vec::from_iter(results).into_iter().collect::<Result<()>>()?;
-        // The restored blocks may name new keys or addresses of the peers that were unreachable.
-        if self.merge_key_history(&assembler.key_history)?.get_change_count() > change_count {
-            drop(assembler);
-            return self.repair_heights(heights);
+        assembler.peers = Peers::new(catalogs, self.member.get_identity().cluster_id, peer_timeout);
+        let runs = heights.iter().map(|run| self.archive_heights(&mut assembler, run.clone()));
+        let mut results = Vec::from_iter(runs);
+        let mut suspects = self.store.known_segments.lock().list_suspects();
+        suspects.retain(|segment| heights.overlaps(&segment.get_heights()));
+        for segment in suspects {
+            self.confirm_identity()?;
+            results.push(self.height_locks.run_exclusively(segment.get_heights(), || {
+                // The listing forgets a segment that an operator has deleted.
+                let listed = self.store.list_segments(&segment.get_heights())?;
+                let is_listed = listed.iter().any(|own| own.segment == segment);
+                if is_listed { self.repair_segment(&mut assembler, segment) } else { Ok(()) }
+            }));
         }
-        Ok(assembler.peers.count_usable_peers())
+        // The restored blocks may name new keys or addresses of the peers that were unreachable.
+        self.update_assembler(&mut assembler)?;
+        if assembler.key_history.get_change_count() > change_count {
+            self.prove_segments(&mut self.create_local_assembler()?)?;
+            drop(assembler);
+            return self
+                .run_repair_round(&(heights | &self.list_heights_to_repair()), peer_timeout);
+        }
+        let result = results.into_iter().collect::<Result<()>>();
+        Ok((result.map(|()| assembler.peers.count_usable_peers()), assembler.peers.has_slow_peer()))
     }
 
     /// Also asks the peers for later segments, which an old or empty data directory does not name.
     fn check_all_heights(&self, depth: CheckDepth) -> Result<usize> {
         self.find_losses(depth)?;
         let local = self.member.open_history().unwrap_or_default();
-        let mut state = self.state.lock();
-        state.record_local_history(&local);
-        let mut heights = state.list_incomplete_heights();
-        heights.insert(state.start_height.max(state.last_height + 1).min(MAX_HEIGHT)..=MAX_HEIGHT);
+        self.state.lock().record_local_history(&local);
+        let (mut heights, state) = (self.list_heights_to_repair(), self.state.lock());
+        heights.extend(state.list_optional_heights());
+        heights.insert((state.last_height + 1).min(MAX_HEIGHT)..=MAX_HEIGHT);
         drop(state);
-        let peer_count = self.repair_heights(&heights)?;
-        self.watch_location().map(|()| peer_count)
+        let mut result = self.repair_heights(&heights);
+        let unreadable_time =
+            self.state.lock().unreadable_since.values().max().map(Instant::elapsed);
+        let delay = unreadable_time.and_then(|time| self.unreadable_timeout.checked_sub(time));
+        if let Some(delay) = delay.filter(|_| result.is_err()) {
+            std::thread::sleep(delay);
+            result = self.repair_heights(&heights);
+        }
+        self.watch_location().and(result)
     }
 
     /// Returns `None` if no check is requested.

@@ -4,26 +4,44 @@
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
+use wulan_storage::history::{Segment, SegmentFile};
 use wulan_types::Height;
 
 use super::state::subtract_heights;
 use super::{Archiver, POLL_INTERVAL, get_unix_time_s};
+use crate::assembly::Assembler;
 use crate::remote::Service;
 use crate::{CheckDepth, HeightSet, Heights, SegmentCatalog};
 
 /// One step lists the files of this many heights.
 const LISTED_HEIGHT_COUNT: u64 = 100_000;
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
+const ASSEMBLER_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) struct ScrubSchedule {
     /// The periodic listing descends, and continues at this height.
     next_listed_height: Height,
     listed_at: Instant,
+    /// With the time of its creation.
+    assembler: Option<(Instant, Assembler)>,
 }
 
 impl ScrubSchedule {
     pub fn new() -> Self {
-        Self { next_listed_height: 0, listed_at: Instant::now() }
+        Self { next_listed_height: 0, listed_at: Instant::now(), assembler: None }
+    }
+
+    /// Follows the data directory, and keeps the proofs, which may have taken many reads.
+    fn get_assembler(&mut self, archiver: &Archiver) -> Result<&mut Assembler> {
+        let entry = match self.assembler.take() {
+            Some(entry) if entry.0.elapsed() < ASSEMBLER_LIFETIME => entry,
+            previous => {
+                let mut assembler = archiver.create_local_assembler()?;
+                previous.into_iter().for_each(|(_, previous)| assembler.inherit_proofs(previous));
+                (Instant::now(), assembler)
+            }
+        };
+        Ok(&mut self.assembler.insert(entry).1)
     }
 
     pub fn run_step(&mut self, archiver: &Archiver) -> Result<Duration> {
@@ -39,15 +57,22 @@ impl ScrubSchedule {
             self.next_listed_height = archiver.list_files_up_to(height.unwrap_or(last_height))?;
             self.listed_at = Instant::now();
         }
-        let has_worked = archiver.scrub_due_segment(get_unix_time_s())?;
+        let assembler = self.get_assembler(archiver)?;
+        let has_worked = archiver.prove_next_segment(assembler)?
+            || archiver.scrub_due_segment(assembler, get_unix_time_s())?;
         Ok(if has_worked { Duration::ZERO } else { POLL_INTERVAL })
     }
 }
 
 impl Archiver {
+    /// Returns an assembler without peers. The upload reports an unreadable data directory.
+    pub(super) fn create_local_assembler(&self) -> Result<Assembler> {
+        self.create_assembler(self.member.open_history().unwrap_or_default())
+    }
+
     fn record_absence(&self, heights: Heights) {
         tracing::warn!(?heights, "archived files are lost");
-        self.state.lock().record_segment(heights, None);
+        self.state.lock().record_heights(heights, Default::default());
     }
 
     /// Checks that the files of some heights up to `last_height` exist. Returns the next lower height.
@@ -61,26 +86,77 @@ impl Archiver {
         self.confirm_identity()?;
         let expected = &recorded & &HeightSet::from([heights.clone()]);
         subtract_heights(expected, &present).into_iter().for_each(|run| self.record_absence(run));
-        self.state.lock().listed_heights.insert(heights);
+        self.state.lock().listed_heights.insert(heights.clone());
+        if let Err(error) = self.store.delete_staging_files(&heights, self.started_at) {
+            tracing::debug!(%error, "cannot delete a staging file");
+        }
         Ok(next_height)
     }
 
-    /// Verifies the first recorded segment above `height`, and returns its last height.
-    fn scrub_segment_after(&self, height: Height) -> Result<Option<Height>> {
+    /// Returns the segment with the recorded `height`. If there is none, it records the loss of the
+    /// heights up to the next segment.
+    fn find_recorded_segment(&self, height: Height) -> Result<Option<Segment>> {
+        let recorded = self.state.lock().inventory.select_heights(|_| true);
+        let found = self.store.find_segment(height)?;
+        let next_height = found.map_or(Height::MAX, |segment| segment.first_height);
+        if next_height <= height {
+            return Ok(found);
+        }
+        self.confirm_identity()?;
+        let lost = &recorded & &HeightSet::from([height..=next_height - 1]);
+        lost.into_iter().for_each(|run| self.record_absence(run));
+        Ok(None)
+    }
+
+    /// Checks by the footers alone that a later block proves the lowest unproven segment, and
+    /// otherwise leaves it to the repair. Returns whether there was one.
+    fn prove_next_segment(&self, assembler: &mut Assembler) -> Result<bool> {
+        let Some(run) = self.state.lock().list_unproven_heights().first().cloned() else {
+            return Ok(false);
+        };
+        let Some(segment) = self.find_recorded_segment(*run.start())? else { return Ok(true) };
+        self.height_locks.run_exclusively(segment.get_heights(), || {
+            let reader = self.open_segment(self.store.open_source(segment), segment);
+            let id = reader.read_description(SegmentFile::Blocks).ok().map(|footer| footer.id);
+            let is_proven = id.is_some() && id == self.prove_segment_id(assembler, segment)?;
+            self.confirm_identity()?;
+            match is_proven {
+                true => self.state.lock().inventory.proven_heights.insert(segment.get_heights()),
+                false => _ = self.inspect_segment(assembler, segment)?,
+            }
+            Ok(true)
+        })
+    }
+
+    /// Verifies the first recorded segment above `height`, and those that overlap it. Returns its last height.
+    fn scrub_segment_after(
+        &self,
+        assembler: &mut Assembler,
+        height: Height,
+    ) -> Result<Option<Height>> {
         let (state, later_heights) = (self.state.lock(), height + 1..=Height::MAX);
         let next_run = state.inventory.heights.overlapping(later_heights).next();
         let Some(height) = next_run.map(|(run, _)| *run.start().max(&(height + 1))) else {
             return Ok(None);
         };
         drop(state);
-        let Some(segment) = self.store.find_segment(height)? else { return Ok(None) };
-        self.height_locks
-            .run_exclusively(segment.get_heights(), || self.inspect_segment(segment))?;
-        Ok(Some(segment.last_height))
+        let Some(found) = self.find_recorded_segment(height)? else { return Ok(Some(height)) };
+        let heights = height..=found.last_height;
+        let segments = self.store.known_segments.lock().list_overlapping(&heights);
+        for segment in segments {
+            self.height_locks.run_exclusively(segment.get_heights(), || {
+                self.inspect_segment(assembler, segment)
+            })?;
+        }
+        Ok(Some(found.last_height))
     }
 
     /// Spreads a pass evenly over the period. Returns whether it has verified a segment.
-    pub(super) fn scrub_due_segment(&self, unix_time_s: u64) -> Result<bool> {
+    pub(super) fn scrub_due_segment(
+        &self,
+        assembler: &mut Assembler,
+        unix_time_s: u64,
+    ) -> Result<bool> {
         let mut state = self.state.lock();
         let inventory = &mut state.inventory;
         // A clock that was ahead must not suspend the scrub.
@@ -94,7 +170,7 @@ impl Archiver {
         if scrubbed_height >= due_height && due_fraction < 1.0 {
             return Ok(false);
         }
-        let last_height = self.scrub_segment_after(scrubbed_height)?;
+        let last_height = self.scrub_segment_after(assembler, scrubbed_height)?;
         let mut state = self.state.lock();
         state.inventory.scrubbed_height = last_height.unwrap_or(0);
         if last_height.is_none() {
@@ -105,14 +181,21 @@ impl Archiver {
         Ok(last_height.is_some())
     }
 
+    pub(super) fn prove_segments(&self, assembler: &mut Assembler) -> Result<()> {
+        while self.prove_next_segment(assembler)? {}
+        Ok(())
+    }
+
     /// Checks the whole archive without a pause.
     pub(super) fn find_losses(&self, depth: CheckDepth) -> Result<()> {
         let mut height = self.state.lock().last_height;
         while height > 0 {
             height = self.list_files_up_to(height)?;
         }
+        let assembler = &mut self.create_local_assembler()?;
+        self.prove_segments(assembler)?;
         while depth == CheckDepth::Contents
-            && let Some(last_height) = self.scrub_segment_after(height)?
+            && let Some(last_height) = self.scrub_segment_after(assembler, height)?
         {
             height = last_height;
         }

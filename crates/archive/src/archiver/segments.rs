@@ -1,18 +1,18 @@
-//! Writes segments, and reads them back. Only a read from the location makes a height count as
-//! archived. The identity is checked before each write and after each verification.
+//! Decides which segments to create, and which files of a stored one to replace.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
-use wulan_storage::history::{
-    ReadError, Segment, SegmentFile, SegmentReader, StoredBlock, VerificationDepth,
-    verify_segment_with,
-};
-use wulan_types::{CertifiedChange, Height};
+use wulan_storage::history::{Segment, SegmentFile};
+use wulan_types::Height;
 
 use super::Archiver;
-use crate::assembly::{AssembledSegment, Assembler, RemittanceCollector};
+use super::inspection::Inspection;
+use super::watched_source::WatchedSource;
+use super::writes::WritePlan;
+use crate::assembly::{AssembledSegment, Assembler};
 use crate::remote::Service;
 use crate::store::{Completeness, MAX_SEGMENT_BLOCKS, SEGMENT_FILES};
 use crate::{HeightSet, Heights, SegmentCatalog};
@@ -37,136 +37,76 @@ impl HeightLocks {
     }
 }
 
-pub(super) struct Inspection {
-    /// `None` if blocks or shares are lost.
-    completeness: Option<Completeness>,
-    /// Includes the absent ones.
-    damaged_files: BTreeSet<SegmentFile>,
+/// Returns whether the new files hold all that the `unreadable_files` can hold. A share may have
+/// whole remittances.
+fn can_replace_files(
+    assembled: &AssembledSegment,
+    unreadable_files: &BTreeSet<SegmentFile>,
+) -> bool {
+    unreadable_files.iter().all(|file| match file {
+        SegmentFile::Blocks => true,
+        SegmentFile::Share => assembled.has_shares && assembled.has_remittances,
+        SegmentFile::Remittances => assembled.has_remittances,
+    })
 }
 
 impl Archiver {
-    fn open_segment(&self, segment: Segment) -> SegmentReader {
-        let cluster_id = self.member.get_identity().cluster_id;
-        SegmentReader::new(self.store.open_source(segment), cluster_id, segment).with_read_ahead()
-    }
-
-    /// Reads and verifies all files of `segment`, and records the result.
-    pub(super) fn inspect_segment(&self, segment: Segment) -> Result<Inspection> {
-        let (identity, heights) = (self.member.get_identity(), segment.get_heights());
-        let history = self.merge_key_history(&self.member.read_key_history()?)?;
-        let (mut changes, mut incomplete_blocks) = (Vec::new(), Vec::new());
-        let mut visit_block = |stored: &StoredBlock| {
-            changes.extend(CertifiedChange::from_block(&stored.block, &stored.certificate));
-            let remittances = RemittanceCollector::from_stored_block(stored, identity.bank);
-            if remittances.count_missing_requests() > 0 {
-                incomplete_blocks.push((stored.get_height(), remittances));
-            }
-        };
-        let (source, depth) = (
-            self.store.open_source(segment),
-            VerificationDepth::Signatures(history.get_committee()),
-        );
-        let mut report =
-            verify_segment_with(source, identity.cluster_id, segment, depth, &mut visit_block)?;
-        // The certificates after a key change that was unknown have failed.
-        if let Some(extension) = history.create_extension(&changes) {
-            self.member.store_key_history(&self.merge_key_history(&extension)?);
-            return self.inspect_segment(segment);
+    /// Replaces only the files that are damaged or that gain data. A present file is replaced only
+    /// by a complete one, or by one that was built from an error-free read of it.
+    pub(super) fn repair_segment(&self, assembler: &mut Assembler, segment: Segment) -> Result<()> {
+        if !assembler.attempted_segments.insert(segment) {
+            return Ok(());
         }
-        if let Some(member) = report.member.filter(|&id| id != self.member.get_replica_id()) {
-            report.damaged_files.insert(SegmentFile::Share, format!("it is member {member}'s"));
-        }
-        let has_remittances = match self.has_remittances(segment, incomplete_blocks) {
-            Err(error @ ReadError::Unavailable { .. }) => return Err(error.into()),
-            Err(error) => {
-                report.damaged_files.entry(SegmentFile::Remittances).or_insert(error.to_string());
-                false
-            }
-            Ok(has_remittances) => has_remittances,
-        };
-        let is_damaged = |file| report.damaged_files.contains_key(&file);
-        let completeness = if SegmentFile::REQUIRED.into_iter().any(is_damaged) {
-            None
-        } else if !report.missing_shares.is_empty() {
-            Some(Completeness::Blocks)
-        } else if !has_remittances || is_damaged(SegmentFile::Remittances) {
-            Some(Completeness::Share)
-        } else {
-            Some(Completeness::Remittances)
-        };
-        self.confirm_identity()?;
-        if !report.damaged_files.is_empty() {
-            tracing::warn!(?heights, files = ?report.damaged_files, "an archived segment is damaged");
-        }
-        self.state.lock().record_segment(heights, completeness);
-        Ok(Inspection { completeness, damaged_files: report.damaged_files.into_keys().collect() })
-    }
-
-    /// Returns whether proofs of inconsistency account for all that `incomplete_blocks` lack.
-    fn has_remittances(
-        &self,
-        segment: Segment,
-        incomplete_blocks: Vec<(Height, RemittanceCollector)>,
-    ) -> Result<bool, ReadError> {
-        let reader = self.open_segment(segment);
-        reader.read_description(SegmentFile::Remittances)?;
-        for (height, mut remittances) in incomplete_blocks {
-            remittances.add_remittances(reader.read_remittances(height)?);
-            if remittances.count_missing_requests() > 0 {
-                return Ok(false);
-            }
-        }
-        Ok(true)
-    }
-
-    fn write_files(
-        &self,
-        AssembledSegment { segment, mut files, .. }: AssembledSegment,
-        selected_files: &BTreeSet<SegmentFile>,
-    ) -> Result<()> {
-        for file in SEGMENT_FILES {
-            if let Some(bytes) = files.0.remove(&file).filter(|_| selected_files.contains(&file)) {
-                self.confirm_identity()?;
-                self.store.write_file(&segment, file, bytes)?;
-            }
-        }
-        let Inspection { damaged_files, completeness } = self.inspect_segment(segment)?;
-        let heights = segment.get_heights();
-        ensure!(
-            damaged_files.is_empty(),
-            "the files {damaged_files:?} of heights {heights:?} are damaged after their upload"
-        );
-        tracing::debug!(?heights, ?completeness, ?selected_files, "archived a segment");
-        Ok(())
-    }
-
-    /// Replaces only the files that are damaged or that gain data.
-    fn repair_segment(&self, assembler: &mut Assembler, segment: Segment) -> Result<()> {
-        let Inspection { completeness, damaged_files } = self.inspect_segment(segment)?;
-        assembler.key_history = self.merge_key_history(&assembler.key_history)?;
+        let Inspection { completeness, damaged_files, unreadable_files } =
+            self.inspect_segment(assembler, segment)?;
+        self.update_assembler(assembler)?;
         if completeness == Some(Completeness::Remittances) {
             return Ok(());
         }
-        let archived = self.open_segment(segment);
-        let Some(assembled) = assembler.assemble_segment(segment.get_heights(), Some(&archived))?
-        else {
-            return Ok(());
-        };
+        let heights = segment.get_heights();
+        let create_error =
+            |files| format!("cannot read the files {files:?} of heights {heights:?}");
+        let is_overdue =
+            self.state.lock().unreadable_since.get(&segment).map(|time| time.elapsed())
+                >= Some(self.unreadable_timeout);
+        ensure!(unreadable_files.is_empty() || is_overdue, create_error(&unreadable_files));
+        let source = WatchedSource::new(self.store.open_source(segment));
+        let archived = self.open_segment(source.clone(), segment);
+        let overlapping = self.store.known_segments.lock().list_overlapping(&heights).into_iter();
+        let copies = (overlapping.filter(|&other| other != segment))
+            .map(|other| (self.store.open_source(other), other))
+            .chain(self.store.open_saved_copies(segment).into_iter().map(|copy| (copy, segment)))
+            .map(|(source, own)| Arc::new(self.open_segment(WatchedSource::new(source), own)) as _);
+        let copies = Vec::from_iter(copies);
+        let assembled = assembler.assemble_segment(heights.clone(), Some(&archived), &copies)?;
+        let failed_files = &unreadable_files | &source.list_unreadable_files();
+        ensure!(
+            failed_files.is_empty()
+                || assembled.as_ref().is_some_and(|own| can_replace_files(own, &failed_files)),
+            create_error(&failed_files)
+        );
+        let Some(assembled) = assembled else { return Ok(()) };
         let files = &damaged_files | &assembled.extended_files;
-        if !damaged_files.is_empty() {
-            self.confirm_identity()?;
-            files.iter().try_for_each(|&file| self.store.save_damaged_file(&segment, file))?;
-            tracing::info!(heights = ?segment.get_heights(), ?files, "repairing a segment");
+        // A file that the inspection has read intact is not replaced for one failed read.
+        let new_failures = &failed_files - &damaged_files;
+        ensure!(new_failures.is_disjoint(&files), create_error(&new_failures));
+        if files.is_empty() {
+            return Ok(());
         }
-        if files.is_empty() { Ok(()) } else { self.write_files(assembled, &files) }
+        tracing::info!(?heights, ?files, "repairing a segment");
+        let (absent_files, replaced_files) =
+            files.iter().partition(|&&file| source.is_absent(file));
+        let plan = WritePlan { absent_files, replaced_files, unreadable_files };
+        self.write_files(assembler, assembled, &plan)
     }
 
     /// Archives the start of `heights`. Returns the height after what it has handled, or `None` if
-    /// neither the archive nor a source has the first block.
+    /// neither the archive nor a source has the first block. A failed repair goes to `result`.
     fn archive_first_segment(
         &self,
         assembler: &mut Assembler,
         heights: Heights,
+        result: &mut Result<()>,
     ) -> Result<Option<Height>> {
         let height = *heights.start();
         if let Some((run, Completeness::Remittances)) =
@@ -174,32 +114,51 @@ impl Archiver {
         {
             return Ok(Some(run.end() + 1));
         }
+        let mut repair_segment = |assembler: &mut Assembler, segment: Segment| {
+            if let Err(error) = self.repair_segment(assembler, segment) {
+                self.confirm_identity()?;
+                *result = std::mem::replace(result, Ok(())).and(Err(error));
+            }
+            Ok(Some(segment.last_height + 1))
+        };
         let max_height = match self.store.find_first_segment(&heights)? {
             Some(segment) if segment.first_height <= height => {
-                self.repair_segment(assembler, segment)?;
-                return Ok(Some(segment.last_height + 1));
+                return repair_segment(assembler, segment);
             }
             next => next.map_or(*heights.end(), |segment| segment.first_height - 1),
         };
-        let heights = height..=assembler.find_segment_end(height).min(max_height);
-        let Some(assembled) = assembler.assemble_segment(heights, None)? else { return Ok(None) };
-        let next_height = assembled.segment.last_height + 1;
-        self.write_files(assembled, &SEGMENT_FILES.into()).map(|()| Some(next_height))
+        self.confirm_identity()?;
+        let Some(end_height) = assembler.find_segment_end(height) else { return Ok(None) };
+        let heights = height..=end_height.min(max_height);
+        let Some(assembled) = assembler.assemble_segment(heights, None, &[])? else {
+            return Ok(None);
+        };
+        let segment = assembled.segment;
+        if self.store.count_files(segment) > 0 {
+            return repair_segment(assembler, segment);
+        }
+        if !assembler.awaits_sealing(&assembled) {
+            assembler.attempted_segments.insert(segment);
+            let plan = WritePlan { absent_files: SEGMENT_FILES.into(), ..WritePlan::default() };
+            self.write_files(assembler, assembled, &plan)?;
+        }
+        Ok(Some(segment.last_height + 1))
     }
 
-    /// Archives or completes all of `heights` that the sources of `assembler` can supply.
+    /// Archives or completes all of `heights` that the sources of `assembler` can supply. A segment
+    /// that cannot be repaired does not keep it from the later ones.
     pub(super) fn archive_heights(
         &self,
         assembler: &mut Assembler,
         heights: Heights,
     ) -> Result<()> {
-        let (mut height, last_height) = heights.into_inner();
+        let ((mut height, last_height), mut result) = (heights.into_inner(), Ok(()));
         while height <= last_height {
             let window = height..=last_height.min(height + MAX_SEGMENT_BLOCKS - 1);
             let mut next_height = (self.height_locks).run_exclusively(window.clone(), || {
-                self.archive_first_segment(assembler, window)
+                self.archive_first_segment(assembler, window, &mut result)
             })?;
-            if next_height.is_none() {
+            if next_height.is_none() && height < last_height {
                 let archived = self.store.find_first_segment(&(height + 1..=last_height))?;
                 let archived = archived.map(|segment| segment.first_height.max(height + 1));
                 let gap = height + 1..=archived.map_or(last_height, |height| height - 1);
@@ -208,6 +167,6 @@ impl Archiver {
             let Some(next_height) = next_height else { break };
             height = next_height;
         }
-        Ok(())
+        result
     }
 }

@@ -3,6 +3,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use rangemap::RangeInclusiveMap;
+use wulan_storage::history::Segment;
 use wulan_types::Height;
 
 use crate::store::{Completeness, Inventory};
@@ -10,6 +12,8 @@ use crate::{ArchiveStatus, CheckDepth, HeightSet, Heights, LocalHistory};
 
 /// A location that hangs is unavailable after this long.
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
+/// A listing may have omitted a segment, so its heights count as unavailable for this long.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
@@ -36,6 +40,12 @@ pub(super) struct State {
     /// The highest block that is known to belong in the archive.
     pub last_height: Height,
     pub start_height: Height,
+    /// The block with the latest key change. Only current keys can certify a later one.
+    pub last_change_height: Height,
+    /// When each height that the inventory had was found to be lost.
+    lost_at: RangeInclusiveMap<Height, Instant>,
+    pub unreadable_since: BTreeMap<Segment, Instant>,
+    pub inventory_unreadable_since: Option<Instant>,
     pub errors: BTreeMap<Task, String>,
     pub requested_check: Option<CheckDepth>,
     pub check_count: u64,
@@ -48,7 +58,7 @@ pub(super) fn subtract_heights(mut heights: HeightSet, removed: &HeightSet) -> H
     heights
 }
 
-fn create_set(heights: Heights) -> HeightSet {
+pub(super) fn create_set(heights: Heights) -> HeightSet {
     Some(heights).into_iter().filter(|heights| !heights.is_empty()).collect()
 }
 
@@ -66,28 +76,58 @@ impl State {
 
     /// Adopts the location's inventory. If that is not the one that this process has written, the
     /// volume was replaced, and only what both records agree on counts as verified.
-    pub fn record_stored_inventory(&mut self, stored: Inventory) {
-        match self.saved_inventory.replace(stored.clone()) {
-            Some(saved) if saved == stored => return,
-            Some(_) => {
-                let complete = stored.select_heights(|level| level == Completeness::Remittances);
-                complete
-                    .gaps(&(0..=Height::MAX))
-                    .for_each(|gap| self.inventory.heights.remove(gap));
-            }
-            None => self.inventory = stored,
+    pub fn record_stored_inventory(&mut self, mut stored: Inventory) {
+        let saved = self.saved_inventory.replace(stored.clone());
+        if saved.as_ref() == Some(&stored) {
+            return;
+        }
+        let current = create_set(self.last_change_height + 1..=Height::MAX);
+        stored.proven_heights.extend(&stored.select_heights(|_| true) & &current);
+        if saved.is_some() {
+            let complete = stored.select_heights(|level| level == Completeness::Remittances);
+            complete.gaps(&(0..=Height::MAX)).for_each(|gap| self.remove_heights(gap));
+            self.inventory.proven_heights = &self.inventory.proven_heights & &stored.proven_heights;
+        } else {
+            self.inventory = stored;
         }
         self.last_height = self.last_height.max(self.inventory.get_last_height());
         self.listed_heights.clear();
     }
 
-    /// Records the result of reading a segment. `None` stands for a loss of blocks or shares.
-    pub fn record_segment(&mut self, heights: Heights, completeness: Option<Completeness>) {
-        let previous = self.inventory.heights.overlapping(&heights).map(|(_, &level)| level).max();
-        self.counters.damaged_segment_count += u64::from(completeness < previous);
-        match completeness {
-            Some(completeness) => self.inventory.heights.insert(heights.clone(), completeness),
-            None => self.inventory.heights.remove(heights.clone()),
+    fn remove_heights(&mut self, heights: Heights) {
+        let lost = &self.inventory.select_heights(|_| true) & &create_set(heights.clone());
+        let now = Instant::now();
+        self.lost_at.extend(lost.into_iter().map(|run| (run, now)));
+        self.inventory.heights.remove(heights);
+    }
+
+    /// Returns whether one of `heights` is archived, or was until recently.
+    pub fn may_have_heights(&self, heights: &Heights) -> bool {
+        self.inventory.heights.overlaps(heights)
+            || self.lost_at.overlapping(heights).any(|(_, time)| time.elapsed() < LOSS_TIMEOUT)
+    }
+
+    /// Returns whether retired keys may have forged a stored block of `heights`.
+    pub fn may_be_forged(&self, heights: &Heights) -> bool {
+        let mut unproven = self.inventory.proven_heights.gaps(heights);
+        unproven.next().is_some_and(|gap| *gap.start() <= self.last_change_height)
+    }
+
+    /// Records the result of reading `heights`. Those outside `verified` have lost blocks or shares.
+    pub fn record_heights(
+        &mut self,
+        heights: Heights,
+        verified: RangeInclusiveMap<Height, Completeness>,
+    ) {
+        let mut previous = self.inventory.heights.overlapping(&heights);
+        let has_loss = previous.any(|(run, &level)| {
+            verified.get(run.start().max(heights.start())).copied() < Some(level)
+        });
+        self.counters.damaged_segment_count += u64::from(has_loss);
+        verified.gaps(&heights).for_each(|gap| self.remove_heights(gap));
+        for (run, completeness) in verified {
+            self.lost_at.remove(run.clone());
+            self.inventory.heights.insert(run, completeness);
         }
         self.last_height = self.last_height.max(*heights.end());
         self.attempted_heights.insert(heights.clone());
@@ -96,7 +136,9 @@ impl State {
 
     /// Lists the heights that belong in the archive and are below `expected`.
     fn list_heights_below(&self, expected: Completeness) -> HeightSet {
-        let required = create_set(self.start_height..=self.last_height);
+        let mut required = create_set(self.start_height..=self.last_height);
+        required.extend(self.inventory.select_heights(|_| true));
+        required.extend(self.lost_at.iter().map(|(run, _)| run.clone()));
         subtract_heights(required, &self.inventory.select_heights(|level| level >= expected))
     }
 
@@ -112,6 +154,17 @@ impl State {
 
     pub fn list_unlisted_heights(&self) -> HeightSet {
         subtract_heights(self.inventory.select_heights(|_| true), &self.listed_heights)
+    }
+
+    /// Lists the heights that an earlier release has verified without regard to retired keys.
+    pub fn list_unproven_heights(&self) -> HeightSet {
+        subtract_heights(self.inventory.select_heights(|_| true), &self.inventory.proven_heights)
+    }
+
+    /// Lists the heights below `start_height` that the archive lacks. A peer may have some.
+    pub fn list_optional_heights(&self) -> HeightSet {
+        let heights = create_set(1..=self.last_height.min(self.start_height - 1));
+        subtract_heights(heights, &self.inventory.select_heights(|_| true))
     }
 
     pub fn create_status(&self, unix_time_s: u64) -> ArchiveStatus {
@@ -130,10 +183,12 @@ impl State {
             error: (self.errors.values().next().cloned())
                 .or_else(|| (!is_available).then(|| "the location does not answer".into())),
             archived_heights: match is_available {
-                true => list_runs(&verified & &self.listed_heights),
+                true => list_runs(&(&verified & &self.listed_heights) & &inventory.proven_heights),
                 false => Vec::new(),
             },
-            pending_heights: list_runs(&to_upload | &self.list_unlisted_heights()),
+            pending_heights: list_runs(
+                &(&to_upload | &self.list_unlisted_heights()) | &self.list_unproven_heights(),
+            ),
             missing_heights: list_runs(subtract_heights(absent, &to_upload)),
             heights_without_share: list_level(Completeness::Blocks),
             heights_without_remittances: list_level(Completeness::Share),

@@ -8,8 +8,8 @@ use wulan_storage::history::{
     BlockRemittances, HistoryReader, ReadError, SegmentReader, StoredBlock,
 };
 use wulan_types::{
-    BankId, Batch, BatchId, Block, BlockCertificate, Committee, Height, ReplicaId, Request,
-    SignatureCheck,
+    BankId, Batch, BatchId, Block, BlockCertificate, Committee, Digest, Height, ReplicaId, Request,
+    Signable, SignatureCheck,
 };
 
 use super::Peers;
@@ -20,6 +20,14 @@ pub(super) struct AssembledBlock {
     pub remittances: BlockRemittances,
     pub has_new_share: bool,
     pub has_new_remittance: bool,
+    pub has_remittances: bool,
+}
+
+pub(super) struct FoundBlock {
+    block: Arc<Block>,
+    certificate: BlockCertificate,
+    /// False if a holder of retired keys may have made it up.
+    pub is_proven: bool,
 }
 
 /// The sources of one height, in the order in which they are asked.
@@ -30,6 +38,8 @@ pub(super) struct BlockSources<'a> {
     pub committee: &'a Committee,
     /// The archived segment that is being repaired.
     pub archived: Option<&'a SegmentReader>,
+    /// Overlapping segments of the own archive, and the replaced files of `archived`.
+    pub copies: &'a [Arc<dyn HistoryReader>],
     pub local: &'a [Arc<dyn HistoryReader>],
     pub peers: &'a mut Peers,
 }
@@ -59,21 +69,38 @@ impl BlockSources<'_> {
         let archived = self.archived.map(|reader| allow_loss(read(reader, Origin::Archive)));
         Ok((archived.transpose()?.flatten().flatten())
             .or_else(|| self.local.iter().find_map(|reader| read(&**reader, Origin::Local).ok()?))
+            .or_else(|| self.copies.iter().find_map(|reader| read(&**reader, Origin::Copy).ok()?))
             .or_else(|| self.peers.find_value(self.height, |reader| read(reader, Origin::Peer))))
     }
 
-    pub fn find_block(&mut self) -> Result<Option<(Arc<Block>, BlockCertificate)>, ReadError> {
+    /// Returns the first certified block, which must have the `proven_digest` if that is known. The
+    /// replica has executed or proven the blocks of the local sources.
+    pub fn find_block(
+        &mut self,
+        proven_digest: Option<Digest>,
+        requires_proof: bool,
+    ) -> Result<Option<FoundBlock>, ReadError> {
         let (height, committee) = (self.height, self.committee);
-        self.find_value(|reader, _| {
+        self.find_value(|reader, origin| {
             let (block, certificate) = reader.read_block(height)?;
+            let is_proven = proven_digest.is_some()
+                || origin == Origin::Local
+                || certificate.is_unforgeable(committee);
             let is_valid = block.header.height == height
                 && block.header == certificate.header
+                && proven_digest.is_none_or(|digest| {
+                    digest == block.header.compute_digest(&committee.cluster_id)
+                })
                 && block.verify_contents()
                 && certificate.verify_signatures(committee);
             if !is_valid {
                 return Err(ReadError::Damaged { height, cause: "no valid certificate".into() });
             }
-            Ok(Some((block, certificate)))
+            Ok((is_proven || !requires_proof).then_some(FoundBlock {
+                block,
+                certificate,
+                is_proven,
+            }))
         })
     }
 
@@ -88,7 +115,7 @@ impl BlockSources<'_> {
         self.find_value(|reader, origin| {
             let form = reader.read_batch(height, id)?;
             if origin != Origin::Peer && form.contains_share(member) {
-                own_share.get_or_insert((form.clone(), origin == Origin::Local));
+                own_share.get_or_insert((form.clone(), origin != Origin::Archive));
             }
             if forms.iter().all(|known| known.get_form() != form.get_form()) {
                 forms.push(form.clone());
@@ -120,7 +147,7 @@ impl BlockSources<'_> {
         if let Some(reader) = self.archived {
             requests = allow_loss(reader.read_single_requests(self.height))?.unwrap_or_default();
         }
-        for reader in self.local {
+        for reader in self.local.iter().chain(self.copies) {
             requests.extend(reader.read_single_requests(self.height).unwrap_or_default());
         }
         let other_entries = block
@@ -145,7 +172,7 @@ impl BlockSources<'_> {
             let (key, signature) = (request.id.terminal, request.get_signature());
             scheme.verify_all(&[SignatureCheck { key, digest: request.digest, signature }])
         };
-        self.peers.find_value(height, |reader| {
+        self.peers.find_claim(height, |reader| {
             let mut requests = reader.read_single_requests(height)?;
             requests.retain(|request| {
                 remittances.lacks_request(&request.digest) && has_valid_signature(request)
@@ -155,9 +182,11 @@ impl BlockSources<'_> {
         });
     }
 
-    /// Returns `None` if no source has the block, or any form of one of its batches.
-    pub fn assemble_block(&mut self) -> Result<Option<AssembledBlock>, ReadError> {
-        let Some((block, certificate)) = self.find_block()? else { return Ok(None) };
+    /// Returns `None` if no source has any form of one of the batches of the proven block.
+    pub fn assemble_block(
+        &mut self,
+        FoundBlock { block, certificate, .. }: FoundBlock,
+    ) -> Result<Option<AssembledBlock>, ReadError> {
         let mut remittances = RemittanceCollector::new(&block, self.bank);
         if let Some(reader) = self.archived {
             let archived = allow_loss(reader.read_remittances(self.height))?;
@@ -180,6 +209,7 @@ impl BlockSources<'_> {
         Ok(Some(AssembledBlock {
             stored: StoredBlock { block, certificate, batches, requests },
             has_new_share,
+            has_remittances: remittances.count_missing_requests() == 0,
             has_new_remittance: count_items(&remittances.collected) > archived_count,
             remittances: remittances.collected,
         }))
@@ -190,5 +220,6 @@ impl BlockSources<'_> {
 enum Origin {
     Archive,
     Local,
+    Copy,
     Peer,
 }

@@ -3,23 +3,26 @@
 
 mod block;
 mod peers;
+mod proofs;
 mod remittances;
+mod timed_source;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use wulan_storage::history::{
-    HistoryReader, MemorySource, Segment, SegmentFile, SegmentReader, SegmentWriter,
+    HistoryReader, MemorySource, ReadError, Segment, SegmentFile, SegmentReader, SegmentWriter,
     write_remittances,
 };
 use wulan_types::{CertifiedChange, Height, KeyHistory, ReplicaId, Threshold};
 
-use self::block::BlockSources;
+use self::block::{BlockSources, FoundBlock};
 pub(crate) use self::peers::Peers;
+use self::proofs::HeaderProofs;
 pub use self::remittances::RemittanceCollector;
-use crate::Heights;
 use crate::store::create_segment;
+use crate::{ArchiveStore, HeightSet, Heights};
 
 /// Bounds the memory of a segment whose end only peers have named.
 const MAX_NEW_SEGMENT_BYTES: usize = 512 << 20;
@@ -41,6 +44,8 @@ pub(crate) struct AssembledSegment {
     pub files: MemorySource,
     /// The files with data that the archived segment lacks.
     pub extended_files: BTreeSet<SegmentFile>,
+    pub has_shares: bool,
+    pub has_remittances: bool,
 }
 
 pub(crate) struct Assembler {
@@ -49,24 +54,61 @@ pub(crate) struct Assembler {
     pub key_history: KeyHistory,
     pub local: LocalHistory,
     pub peers: Peers,
+    pub own_archive: Option<ArchiveStore>,
+    /// The heights of `own_archive` that have been proven before.
+    pub proven_heights: HeightSet,
+    /// The higher blocks may belong to the open segment, so only a peer's archive adds them.
+    pub closed_height: Height,
+    /// The segments that this pass has written or tried to repair.
+    pub attempted_segments: BTreeSet<Segment>,
+    proofs: HeaderProofs,
 }
 
 impl Assembler {
-    /// Chooses the end of a new segment that starts at `height`.
-    pub fn find_segment_end(&mut self, height: Height) -> Height {
+    pub fn new(member: ReplicaId, key_history: KeyHistory, local: LocalHistory) -> Self {
+        Self {
+            member,
+            key_history,
+            local,
+            peers: Peers::default(),
+            own_archive: None,
+            proven_heights: HeightSet::new(),
+            closed_height: Height::MAX,
+            attempted_segments: BTreeSet::new(),
+            proofs: HeaderProofs::default(),
+        }
+    }
+
+    fn find_peer_segment_end(&mut self, height: Height) -> Option<Height> {
+        let peer_count = self.key_history.get_committee().get_threshold(Threshold::ExecutionResult);
+        self.peers.find_segment_end(height, peer_count)
+    }
+
+    /// Chooses the end of a new segment that starts at `height`. Returns `None` in the open segment.
+    pub fn find_segment_end(&mut self, height: Height) -> Option<Height> {
         let sealed = &self.local.sealed_segments;
         let segment = sealed.get(sealed.partition_point(|segment| segment.last_height < height));
-        let peer_count = self.key_history.get_committee().get_threshold(Threshold::ExecutionResult);
+        let default_end = (height + 1).next_multiple_of(DEFAULT_SEGMENT_BLOCKS) - 1;
         (segment.filter(|segment| segment.first_height <= height))
             .map(|segment| segment.last_height)
-            .or_else(|| self.peers.find_segment_end(height, peer_count))
-            .unwrap_or((height + 1).next_multiple_of(DEFAULT_SEGMENT_BLOCKS) - 1)
+            .or_else(|| self.find_peer_segment_end(height))
+            .or((height <= self.closed_height).then_some(default_end.min(self.closed_height)))
+    }
+
+    /// Returns whether `assembled` is an incomplete part of a segment that the replica is to seal.
+    /// Archives of release 0.5.0 may list such parts, which none can complete before the segment closes.
+    pub fn awaits_sealing(&self, assembled: &AssembledSegment) -> bool {
+        let height = assembled.segment.last_height;
+        height > self.closed_height
+            && !(assembled.has_shares && assembled.has_remittances)
+            && self.local.readers.iter().any(|reader| reader.get_heights().contains(&height))
     }
 
     fn select_sources<'a>(
         &'a mut self,
         height: Height,
         archived: Option<&'a SegmentReader>,
+        copies: &'a [Arc<dyn HistoryReader>],
     ) -> BlockSources<'a> {
         let committee = self.key_history.get_committee();
         let (member, local, peers) = (self.member, &self.local.readers, &mut self.peers);
@@ -76,9 +118,26 @@ impl Assembler {
             bank: committee.get_bank(member),
             committee,
             archived,
+            copies,
             local,
             peers,
         }
+    }
+
+    /// Returns the first block of `heights`, if it is proven. A proof also covers the other heights.
+    fn find_proven_block(
+        &mut self,
+        heights: Heights,
+        archived: Option<&SegmentReader>,
+        copies: &[Arc<dyn HistoryReader>],
+    ) -> Result<Option<FoundBlock>, ReadError> {
+        let (height, digest) = (*heights.start(), self.proofs.get_digest(*heights.start()));
+        let found = self.select_sources(height, archived, copies).find_block(digest, false)?;
+        if found.as_ref().is_none_or(|found| found.is_proven) {
+            return Ok(found);
+        }
+        let digest = self.prove_digest(heights);
+        self.select_sources(height, archived, copies).find_block(digest, true)
     }
 
     /// Returns the first of `heights` whose block a source supplies.
@@ -87,9 +146,11 @@ impl Assembler {
         while heights.contains(&height) {
             let readers = self.local.readers.iter();
             let local = readers.filter_map(|reader| Some(reader.find_next_block(height).ok()??.0));
+            let local = local.filter(|&height| height <= self.closed_height);
             height = local.chain(self.peers.find_next_height(height)).min()?;
+            let window = height..=height + DEFAULT_SEGMENT_BLOCKS;
             if heights.contains(&height)
-                && self.select_sources(height, None).find_block().ok()?.is_some()
+                && self.find_proven_block(window, None, &[]).ok()?.is_some()
             {
                 return Some(height);
             }
@@ -104,15 +165,21 @@ impl Assembler {
         &mut self,
         heights: Heights,
         archived: Option<&SegmentReader>,
+        copies: &[Arc<dyn HistoryReader>],
     ) -> Result<Option<AssembledSegment>> {
         let cluster_id = self.key_history.get_committee().cluster_id;
         let mut writer = SegmentWriter::new(cluster_id, self.member, Vec::new(), Vec::new());
         let (mut remittances, mut extended_files, mut byte_count) =
             (Vec::new(), BTreeSet::new(), 0);
+        let (mut has_shares, mut has_remittances) = (true, true);
         for height in heights.clone() {
-            let mut sources = self.select_sources(height, archived);
-            let Some(assembled) = sources.assemble_block()? else { break };
+            let found = self.find_proven_block(height..=*heights.end(), archived, copies)?;
+            let Some(found) = found else { break };
+            let mut sources = self.select_sources(height, archived, copies);
+            let Some(assembled) = sources.assemble_block(found)? else { break };
             let stored = assembled.stored;
+            has_shares &= stored.batches.iter().all(|batch| batch.contains_share(self.member));
+            has_remittances &= assembled.has_remittances;
             writer.append_block(&stored)?;
             if let Some(change) = CertifiedChange::from_block(&stored.block, &stored.certificate) {
                 self.key_history.add_change(&change)?;
@@ -137,6 +204,6 @@ impl Assembler {
         let bytes =
             write_remittances(&reader, Vec::new(), |_| Ok(remittances.next().unwrap_or_default()))?;
         files.0.insert(SegmentFile::Remittances, bytes.into());
-        Ok(Some(AssembledSegment { segment, files, extended_files }))
+        Ok(Some(AssembledSegment { segment, files, extended_files, has_shares, has_remittances }))
     }
 }

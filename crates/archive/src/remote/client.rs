@@ -16,7 +16,7 @@ use crate::store::{MAX_SEGMENT_BLOCKS, create_segment};
 use crate::{Heights, SegmentCatalog};
 
 /// Bounds the memory that a forged table can claim.
-const MAX_ITEM_BYTES: u64 = 256 << 20;
+pub(crate) const MAX_ITEM_BYTES: u64 = 256 << 20;
 
 /// Opens connections whose reads and writes time out.
 pub(super) trait Connector: Send + Sync + 'static {

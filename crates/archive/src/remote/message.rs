@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_storage::history::SegmentFile;
-use wulan_types::Height;
+use wulan_types::{Height, ReplicaId};
 
 use crate::{ArchiveStatus, CheckDepth, Heights};
 
 /// The most bytes that one request reads.
-pub(super) const MAX_READ_BYTES: u64 = 4 << 20;
+pub(crate) const MAX_READ_BYTES: u64 = 4 << 20;
 /// The bytes of a range bypass this buffer, which saves a copy of them.
 const BUFFER_BYTES: usize = 4 << 10;
 pub(super) const MAX_REQUEST_BYTES: u64 = 256;
@@ -34,6 +34,8 @@ pub(super) enum Request {
     RestrictToPeer,
     GetStatus,
     StartCheck(CheckDepth),
+    /// Like `RestrictToPeer`, which release 0.5.0 sends, with a share of the rate for this member.
+    RestrictToMember(ReplicaId),
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

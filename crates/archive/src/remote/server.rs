@@ -9,17 +9,16 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use parking_lot::Mutex;
+use wulan_types::{Height, NO_REPLICA, ReplicaId};
 
 use super::local::with_short_path;
 use super::message::{
     MAX_READ_BYTES, MAX_REQUEST_BYTES, Request, Response, read_message, write_message,
 };
+use super::shares::RateShares;
 use crate::store::create_segment;
-use crate::{ArchiveConfig, ArchiveStatus, ArchiveStore, CheckDepth, SegmentCatalog};
+use crate::{ArchiveConfig, ArchiveStatus, ArchiveStore, CheckDepth, Heights, SegmentCatalog};
 
-/// What a peer's request counts at least, since an S3 service charges for each.
-const MIN_REQUEST_COST_BYTES: u64 = 16 << 10;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// What the server needs from the archiver.
@@ -28,15 +27,17 @@ pub(crate) trait Service: Send + Sync {
     fn get_store(&self) -> io::Result<&ArchiveStore>;
     /// Reads the location's identity, and fails unless it is the member's.
     fn confirm_identity(&self) -> io::Result<()>;
+    /// Fails if `heights`, which a listing lacks, may be archived.
+    fn confirm_absence(&self, heights: &Heights) -> io::Result<()>;
+    /// Fails if retired keys may have forged the segment of `heights`.
+    fn confirm_proof(&self, heights: &Heights) -> io::Result<()>;
     fn get_status(&self) -> ArchiveStatus;
     fn start_check(&self, depth: CheckDepth) -> u64;
 }
 
 pub(crate) struct Server {
     listener: UnixListener,
-    served_bytes_per_s: u64,
-    /// When the peers' earlier requests have used up their share of the rate.
-    next_peer_turn: Mutex<Instant>,
+    shares: RateShares,
     _lock: File,
 }
 
@@ -63,8 +64,7 @@ impl Server {
             fs::rename(&new_path, path)?;
             Ok(Some(Self {
                 listener,
-                served_bytes_per_s: config.served_bytes_per_s,
-                next_peer_turn: Instant::now().into(),
+                shares: RateShares::new(config.served_bytes_per_s),
                 _lock: lock,
             }))
         };
@@ -88,18 +88,23 @@ impl Server {
     }
 
     fn serve_connection(&self, mut stream: UnixStream, service: &dyn Service) -> io::Result<()> {
-        let mut is_peer = false;
+        let mut peer = None;
         loop {
+            let is_peer = peer.is_some();
             let response = match read_message(&mut stream, MAX_REQUEST_BYTES)? {
                 Request::RestrictToPeer if !is_peer => {
-                    is_peer = true;
+                    peer = Some(NO_REPLICA);
+                    continue;
+                }
+                Request::RestrictToMember(member) if !is_peer => {
+                    peer = Some(member);
                     continue;
                 }
                 Request::GetStatus if !is_peer => Response::Status(service.get_status().into()),
                 Request::StartCheck(depth) if !is_peer => {
                     Response::CheckNumber(service.start_check(depth))
                 }
-                request => self.serve_read(&request, service, is_peer).unwrap_or_else(|error| {
+                request => self.serve_read(&request, service, peer).unwrap_or_else(|error| {
                     // The message may name the bucket and its endpoint.
                     let message = if is_peer { "read failed".into() } else { error.to_string() };
                     Response::Failure(error.kind().into(), message)
@@ -109,42 +114,47 @@ impl Server {
         }
     }
 
-    /// Serves the peers in the order of their requests.
-    fn wait_for_peer_turn(&self, byte_count: u64) {
-        let seconds =
-            byte_count.max(MIN_REQUEST_COST_BYTES) as f64 / self.served_bytes_per_s as f64;
-        let now = Instant::now();
-        let turn = {
-            let mut next_turn = self.next_peer_turn.lock();
-            let turn = now.max(*next_turn);
-            *next_turn = turn + Duration::from_secs_f64(seconds);
-            turn
-        };
-        std::thread::sleep(turn - now);
-    }
-
     fn serve_read(
         &self,
         request: &Request,
         service: &dyn Service,
-        is_peer: bool,
+        peer: Option<ReplicaId>,
     ) -> io::Result<Response> {
-        let length = match request {
-            Request::ReadSuffix { max_length, .. } => *max_length,
-            Request::ReadRange { range, .. } => range.end.saturating_sub(range.start),
-            _ => 0,
+        let (length, heights) = match request {
+            Request::ReadSuffix { max_length, heights, .. } => (*max_length, Some(heights)),
+            Request::ReadRange { range, heights, .. } => {
+                (range.end.saturating_sub(range.start), Some(heights))
+            }
+            _ => (0, None),
         };
-        if is_peer {
-            self.wait_for_peer_turn(length.min(MAX_READ_BYTES));
-        }
         if length > MAX_READ_BYTES {
             let message = format!("a read of {length} bytes exceeds {MAX_READ_BYTES}");
             return Err(io::Error::other(message));
         }
-        let result = read_store(request, service.get_store()?);
+        let turn =
+            peer.map(|peer| self.shares.reserve_turn(peer, length, Instant::now())).transpose()?;
+        turn.iter().for_each(|turn| std::thread::sleep(turn.delay));
+        let store = service.get_store()?;
+        // The own replica signs what it reads, whereas a peer verifies it.
+        if let Some(heights) = heights.filter(|heights| peer.is_none() && !heights.is_empty()) {
+            service.confirm_proof(heights)?;
+        }
+        let mut result = read_store(request, store);
         // An empty mount point lacks every file, and must not be reported as a gap.
         if matches!(result, Err(_) | Ok(Response::Segment(None))) {
             service.confirm_identity()?;
+            if result.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                result = read_store(request, store);
+                service.confirm_identity()?;
+            }
+        }
+        if let (&Request::FindSegment(height), Ok(Response::Segment(found)), None) =
+            (request, &result, peer)
+        {
+            let next_height = found.as_ref().map_or(Height::MAX, |heights| *heights.start());
+            if height < next_height {
+                service.confirm_absence(&(height..=next_height - 1))?;
+            }
         }
         result
     }
@@ -164,8 +174,9 @@ fn read_store(request: &Request, store: &ArchiveStore) -> io::Result<Response> {
         Request::ReadRange { heights, file, range } => {
             Ok(Response::Range(open_source(heights).read_range(*file, range.clone())?.into()))
         }
-        Request::RestrictToPeer | Request::GetStatus | Request::StartCheck(_) => {
-            Err(io::ErrorKind::PermissionDenied.into())
-        }
+        Request::RestrictToPeer
+        | Request::RestrictToMember(_)
+        | Request::GetStatus
+        | Request::StartCheck(_) => Err(io::ErrorKind::PermissionDenied.into()),
     }
 }

@@ -39,15 +39,18 @@ impl ArchiveStore {
         let store = Self::open(config)?;
         if !store.has_identity()? {
             store.check_first_segment(identity)?;
-            store.objects.write_object(OBJECT_NAME, serde_json::to_vec(&identity)?.into())?;
+            store.objects.create_object(OBJECT_NAME, serde_json::to_vec(&identity)?.into())?;
         }
         store.check_identity(identity)?;
         Ok(store)
     }
 
     fn read_identity_object(&self) -> Result<Option<ArchiveIdentity>> {
-        (self.objects.read_json(OBJECT_NAME))
-            .with_context(|| format!("cannot read the archive {}", self.get_location()))
+        let location = self.get_location();
+        let bytes = (self.read_whole_object(OBJECT_NAME))
+            .with_context(|| format!("cannot read the archive {location}"))?;
+        (bytes.map(|bytes| serde_json::from_slice(&bytes)).transpose())
+            .with_context(|| format!("{location}/{OBJECT_NAME} is malformed"))
     }
 
     pub fn has_identity(&self) -> Result<bool> {

@@ -25,6 +25,10 @@ pub(crate) enum Completeness {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Inventory {
     pub heights: RangeInclusiveMap<Height, Completeness>,
+    /// The heights whose blocks were found to be beyond the reach of retired keys. They stay so
+    /// when a later key change and a gap remove the evidence. Release 0.5.0 recorded none.
+    #[serde(default)]
+    pub proven_heights: HeightSet,
     /// The running scrub has verified the segments up to this height.
     pub scrubbed_height: Height,
     /// In seconds since the Unix epoch.
@@ -47,10 +51,14 @@ impl Inventory {
 impl ArchiveStore {
     /// An absent or malformed record counts as empty.
     pub(crate) fn read_inventory(&self) -> io::Result<Inventory> {
-        match self.objects.read_json(OBJECT_NAME) {
-            Err(error) if error.kind() == io::ErrorKind::InvalidData => Ok(Inventory::default()),
-            result => Ok(result?.and_then(StoredInventory::decode).unwrap_or_default()),
-        }
+        let bytes = self.read_whole_object(OBJECT_NAME)?;
+        let stored = bytes.and_then(|bytes| serde_json::from_slice(&bytes).ok());
+        Ok(stored.and_then(StoredInventory::decode).unwrap_or_default())
+    }
+
+    /// Lists the heights that the archive process has proven against forgery with retired keys.
+    pub fn list_proven_heights(&self) -> io::Result<HeightSet> {
+        Ok(self.read_inventory()?.proven_heights)
     }
 
     pub(crate) fn write_inventory(&self, inventory: &Inventory) -> io::Result<()> {

@@ -6,15 +6,18 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
+use rangemap::RangeInclusiveSet;
 use serde::Serialize;
 use wulan_archive::{ArchiveStatus, CheckDepth, LocalArchive};
 use wulan_node::{Home, NodeConfig, create_archive, fetch_status, start_archive};
+use wulan_replica::HistoryStatus;
 use wulan_types::{Height, get_quorum};
 
 use crate::output::{Exit, Printer};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
+const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
 /// The most runs of heights in a line of text.
 const MAX_PRINTED_RUNS: usize = 10;
 
@@ -58,10 +61,26 @@ pub fn run_archive(arguments: ArchiveArguments, printer: Printer) -> Result<Exit
             restore_archive(&home, depth, printer)
         }
         Some(ArchiveCommand::Status) => {
-            let archive = LocalArchive::new(&Home::read_config(&home)?.archive.socket_file);
-            let status = archive.fetch_status().context("`wulan archive` is not running")?;
-            Ok(print_status(&status, find_problem(&status), printer))
+            let config = Home::read_config(&home)?;
+            let status = fetch_settled_status(&LocalArchive::new(&config.archive.socket_file))?;
+            let problem = (status.error.clone().or_else(|| describe_gaps(&status)))
+                .or_else(|| describe_required_heights(&status, fetch_history(&config).as_ref()));
+            Ok(print_status(&status, problem, printer))
         }
+    }
+}
+
+/// Waits briefly for the uploads below an archived height, since a later segment may finish first.
+fn fetch_settled_status(archive: &LocalArchive) -> Result<ArchiveStatus> {
+    let started_at = Instant::now();
+    loop {
+        let status = archive.fetch_status().context("`wulan archive` is not running")?;
+        let has_only_pending_gaps =
+            describe_gaps(&status).is_some() && status.count_incomplete_heights() == 0;
+        if !has_only_pending_gaps || started_at.elapsed() >= UPLOAD_TIMEOUT {
+            return Ok(status);
+        }
+        std::thread::sleep(POLL_INTERVAL);
     }
 }
 
@@ -88,22 +107,23 @@ fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -
     };
     // Among the archives of a quorum, a correct one has each pruned segment.
     let required_count = get_quorum(genesis.members.len()) - 1;
+    let history = fetch_history(&config);
     let is_end_known = check.answered_peer_count as usize >= required_count
-        || fetch_watermark(&config)
-            .is_some_and(|watermark| watermark <= get_last_height(&status) + 1);
+        || history.as_ref().is_some_and(|own| own.watermark <= get_last_height(&status) + 1);
     let unknown_end = (!is_end_known).then(|| format!(
         "later blocks may be missing: {} other archives answered, expected {required_count} or a ready replica that continues the archive",
         check.answered_peer_count
     ));
     let problem = check.error.or_else(|| describe_gaps(&status)).or(unknown_end);
+    let problem = problem.or_else(|| describe_required_heights(&status, history.as_ref()));
     Ok(print_status(&status, problem, printer))
 }
 
 /// Returns `None` unless the member's replica is ready.
-fn fetch_watermark(config: &NodeConfig) -> Option<Height> {
+fn fetch_history(config: &NodeConfig) -> Option<HistoryStatus> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().ok()?;
     let replica = runtime.block_on(fetch_status(config.operator_listen_address)).ok()?.replica;
-    replica.is_ready.then_some(replica.history.watermark)
+    replica.is_ready.then_some(replica.history)
 }
 
 fn get_last_height(status: &ArchiveStatus) -> Height {
@@ -117,9 +137,16 @@ fn describe_gaps(status: &ArchiveStatus) -> Option<String> {
     (count > 0).then(|| format!("{count} blocks are missing or incomplete"))
 }
 
-fn find_problem(status: &ArchiveStatus) -> Option<String> {
-    let gaps = describe_gaps(status).filter(|_| status.count_incomplete_heights() > 0);
-    status.error.clone().or(gaps)
+/// `start_height` hides a gap from the archive's own status, but the ledger may require its blocks.
+fn describe_required_heights(
+    status: &ArchiveStatus,
+    history: Option<&HistoryStatus>,
+) -> Option<String> {
+    let runs = history?.unarchived_heights.iter().map(|range| range.get_heights());
+    let mut lacking = RangeInclusiveSet::from_iter(runs);
+    status.archived_heights.iter().for_each(|run| lacking.remove(run.clone()));
+    let runs = Vec::from_iter(lacking);
+    (!runs.is_empty()).then(|| format!("the ledger requires {}", format_heights(&runs)))
 }
 
 pub fn format_heights(runs: &[RangeInclusive<Height>]) -> String {

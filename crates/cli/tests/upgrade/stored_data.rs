@@ -27,6 +27,18 @@ mod replayed_references {
     ]);
 }
 
+#[test]
+fn audit_reads_a_directory_whose_upgrade_was_killed_before_its_manifest() {
+    let cluster = Cluster::extract_sample(VERSION_4);
+    let (data, expected) = (cluster.get_data_path(0), run_wulan(&cluster, 0, "audit"));
+    std::fs::create_dir(data.join("legacy")).unwrap();
+    for name in ["manifest", "history", "snapshots", "log"] {
+        std::fs::rename(data.join(name), data.join("legacy").join(name)).unwrap();
+    }
+    let (code, audit) = run_wulan(&cluster, 0, "audit");
+    assert_eq!((code, &audit["block_count"]), (0, &expected.1["block_count"]), "{audit}");
+}
+
 fn read_expected(cluster: &Cluster, name: &str) -> Value {
     serde_json::from_slice(
         &std::fs::read(cluster.get_path().join(format!("expected/{name}.json"))).unwrap(),

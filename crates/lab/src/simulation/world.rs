@@ -315,6 +315,8 @@ impl<'a> World<'a> {
                 + get_startup_skew(self.plan, &self.stage, machine.id),
             is_disk_full: statistics.is_disk_full,
             awaits_space: store.awaits_space(),
+            // A simulated archive that stops counts as given up.
+            is_archive_down: false,
             scrub_age_s: statistics.history.scrub_age_s,
             archived_heights: match attests_falsely {
                 true => vec![1..=Height::from(u32::MAX)],

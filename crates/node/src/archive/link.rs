@@ -41,6 +41,10 @@ impl ArchiveLink {
         self.status.lock().clone()
     }
 
+    pub fn is_down(&self) -> bool {
+        self.status.lock().as_ref().is_some_and(|status| !status.is_available)
+    }
+
     /// Returns 0 without an archive.
     pub fn get_scrub_age_s(&self) -> u64 {
         self.status.lock().as_ref().map_or(0, |status| status.scrub_age_s)

@@ -9,6 +9,7 @@ use wulan_archive::{
     LocalHistory, Member, SegmentCatalog, connect_to_peers,
 };
 use wulan_migration::open_legacy_archive;
+use wulan_storage::file_system::{FileSystem, OsFileSystem};
 use wulan_storage::history::HistoryReader;
 use wulan_storage::{FORMAT_VERSION, HistoryDirectory, StorageError};
 use wulan_types::{Digest, KeyHistory, NO_REPLICA, ReplicaId};
@@ -99,6 +100,17 @@ impl Member for HomeMember {
 
     fn get_imported_archive(&self) -> Option<Arc<LegacyArchiveReader>> {
         self.imported_archive.clone()
+    }
+
+    fn find_reserved_bytes(&self, directory: &Path) -> Option<u64> {
+        let [own, data] = [directory, &self.home.data_directory].map(|path| {
+            let device = OsFileSystem.get_metadata(path).ok()?.identity.0;
+            Some((device, OsFileSystem.measure_space(path).ok()?))
+        });
+        let (own, data) = own.zip(data)?;
+        // The subvolumes of one pool have device numbers of their own.
+        let is_shared = own.0 == data.0 || own.1 == data.1;
+        is_shared.then(|| self.home.config.storage.get_growth_limit_bytes(data.1.total_bytes))
     }
 
     fn read_key_history(&self) -> Result<KeyHistory> {

@@ -52,6 +52,7 @@ impl Sampler {
             is_disk_full: statistics.is_disk_full,
             scrub_age_s: statistics.history.scrub_age_s.max(self.archive.get_scrub_age_s()),
             archived_heights: self.archive.list_archived_heights(),
+            is_archive_down: self.archive.is_down(),
             awaits_space: self.storage.awaits_space(),
         })]);
     }

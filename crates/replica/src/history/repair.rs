@@ -23,6 +23,8 @@ pub(crate) struct Repair {
     gaps: Gaps,
     /// The pruned blocks that the own archive has to store, and has not verified.
     archive_gaps: RangeInclusiveSet<Height>,
+    /// Whether the member has attested before, and its archive is down.
+    is_archive_down: bool,
     /// False until the first survey since the start, or since a snapshot has skipped blocks.
     are_gaps_known: bool,
     survey_limit: IntervalLimit,
@@ -50,6 +52,8 @@ impl Repair {
     /// An archive that is down or has not started lists no heights. It may have been on a lost
     /// disk, so it counts as empty.
     pub(super) fn update_archive_gaps(&mut self, context: &Context, state: &HistoryState) {
+        self.is_archive_down =
+            state.has_archive(context.keyring.own_id) && context.environment.is_archive_down;
         self.archive_gaps = state.list_archive_only_heights(context.keyring.own_id);
         let pruned_heights = 0..=self.gaps.watermark.saturating_sub(1);
         self.archive_gaps.extend(state.list_optional_heights().gaps(&pruned_heights));
@@ -59,7 +63,7 @@ impl Repair {
     }
 
     pub fn lacks_history(&self) -> bool {
-        self.lacks_retained_history() || !self.archive_gaps.is_empty()
+        self.lacks_retained_history() || !self.archive_gaps.is_empty() || self.is_archive_down
     }
 
     pub(super) fn lacks_retained_history(&self) -> bool {

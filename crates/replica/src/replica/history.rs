@@ -7,6 +7,8 @@ use crate::{HistoryStatus, Replica, ReplicaState};
 
 /// The most gaps that a status lists.
 const MAX_LISTED_GAPS: usize = 16;
+/// On a full disk, a snapshot of this age shows that no later one can be committed.
+const MAX_SNAPSHOT_INTERVALS: u64 = 4;
 
 fn list_lowest_runs(heights: &RangeInclusiveSet<Height>) -> Vec<HeightRange> {
     heights.iter().take(MAX_LISTED_GAPS).cloned().map(Into::into).collect()
@@ -37,10 +39,26 @@ impl Replica {
     }
 
     /// Returns the height below which the own disk may prune. Whoever fetches the own snapshot
-    /// needs the blocks after it.
+    /// needs the blocks after it, so those go only if the next snapshot lacks the space.
     fn find_pruning_height(&self) -> Height {
-        let watermark = self.executor.state.history.get_watermark();
-        watermark.max(self.find_claimed_watermark()).min(self.snapshots.get_height() + 1)
+        let state = &self.executor.state;
+        let watermark = state.history.get_watermark().max(self.find_claimed_watermark());
+        let max_height = match self.is_snapshot_blocked() {
+            true => self.certifier.certified_height.max(self.snapshots.get_height()),
+            false => self.snapshots.get_height(),
+        };
+        watermark.min(max_height + 1)
+    }
+
+    /// A restart does not need the pruned blocks, since it replays the log.
+    fn is_snapshot_blocked(&self) -> bool {
+        let (environment, committed) =
+            (&self.context.environment, self.snapshots.committed.as_ref());
+        let snapshot_time = committed.map_or(0, |snapshot| snapshot.block.header.ledger_time);
+        let max_age = MAX_SNAPSHOT_INTERVALS * self.context.genesis.parameters.snapshot_interval_us;
+        environment.awaits_space
+            || (environment.is_disk_full
+                && self.executor.state.ledger_time > snapshot_time + max_age)
     }
 
     /// Returns a watermark that a correct peer has executed, if a full disk may keep this replica

@@ -3,7 +3,7 @@
 //! A *pass* tries every gap once. It skips the heights that no peer supplies, so that they delay no
 //! older block, and the next pass tries them again.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
@@ -25,6 +25,8 @@ const PASS_INTERVAL: Micros = 2 * SECOND;
 const STALL_TIMEOUT: Micros = 10 * SECOND;
 /// Several responses of metadata, so that batches arrive in the meantime.
 const MAX_WINDOW_LENGTH: u64 = 4 * MAX_ITEM_COUNT as u64;
+/// The unproven heights whose answers are kept, which are the highest.
+const MAX_REMEMBERED_HEIGHTS: usize = 256;
 const KIND: FetchKind = FetchKind::Blocks(Purpose::History);
 
 /// The heights being fetched. They are stored from the top, since a child proves its parent.
@@ -41,10 +43,19 @@ struct Window {
 impl Window {
     /// Returns whether f + 1 members vouch for the header under their current keys, each by an
     /// answer or by a signature in any source's certificate.
-    fn is_confirmed(&self, context: &Context, certificate: &BlockCertificate) -> bool {
+    fn is_confirmed(
+        &self,
+        context: &Context,
+        certificate: &BlockCertificate,
+        earlier_answers: Option<&Tally<BlockCertificate>>,
+    ) -> bool {
         let (generations, committee) = (&context.generations, context.get_committee());
         let mut members = certificate.list_current_signers(committee);
-        let answers = self.confirmations.iter().flat_map(|own| own.list_statements(generations));
+        let answers = self
+            .confirmations
+            .iter()
+            .chain(earlier_answers)
+            .flat_map(|own| own.list_statements(generations));
         for (sender, answer) in answers.filter(|(_, own)| own.header == certificate.header) {
             members = members.unite(answer.list_current_signers(committee));
             members.insert(sender);
@@ -86,6 +97,8 @@ pub(crate) struct HistoryFill {
     skip_length: u64,
     /// Blocks that need neither a child nor valid signers. No skip passes one, whatever peers answer.
     provable_heights: BTreeSet<Height>,
+    /// The confirmations of earlier windows, since sources may never be up at the same time.
+    earlier_answers: BTreeMap<Height, Tally<BlockCertificate>>,
     pass_count: u64,
     pass_at: Micros,
     is_job_running: bool,
@@ -101,6 +114,7 @@ impl Default for HistoryFill {
             untried_heights: None,
             skip_length: 1,
             provable_heights: BTreeSet::new(),
+            earlier_answers: BTreeMap::new(),
             pass_count: 0,
             pass_at: 0,
             is_job_running: false,
@@ -141,7 +155,7 @@ impl HistoryFill {
             let certificate = &block.metadata.certificate;
             let digest = certificate.header.compute_digest(&context.get_committee().cluster_id);
             block.is_confirmed = list_digests(height).any(|agreed| agreed == (height, digest))
-                || window.is_confirmed(context, certificate);
+                || window.is_confirmed(context, certificate, self.earlier_answers.get(&height));
             Some(block)
         };
         let blocks: Vec<_> = window.heights.clone().rev().map_while(take_complete).collect();
@@ -174,6 +188,11 @@ impl HistoryFill {
             self.skipped_heights.clear();
             (self.skip_length, self.untried_heights) = (1, None);
             self.provable_heights.retain(|height| gaps.contains(height));
+            self.earlier_answers.retain(|height, _| gaps.contains(height));
+            // Every source is asked for the highest block of each gap that another has supplied.
+            let answered =
+                gaps.iter().filter_map(|gap| self.earlier_answers.range(gap.clone()).next_back());
+            self.provable_heights.extend(answered.map(|(height, _)| height));
             self.pass_count += 1;
         }
     }
@@ -200,6 +219,17 @@ impl HistoryFill {
         }
         // Each pass tries other heights, and always the lowest of a gap.
         let gap = gaps.get(&last).cloned().unwrap_or(last..=last);
+        let highest_answer = self.earlier_answers.range(gap.clone()).next_back();
+        if highest_answer.is_some_and(|(&height, _)| height == last)
+            && let Some(heights) =
+                self.untried_heights.take().filter(|own| *own.start() == last + 1)
+        {
+            // The available run may end anywhere among them, and its last block would prove the rest.
+            self.skipped_heights.remove(heights);
+            self.skipped_heights.insert(last..=last);
+            self.skip_length = 1;
+            return;
+        }
         let remaining_count = last - gap.start();
         // No skip passes it, so the passes together try every height, whatever peers answer.
         let pass_height = gap.start() + self.pass_count % (gap.end() - gap.start() + 1);
@@ -233,6 +263,11 @@ impl HistoryFill {
                     let mut certificate = block.certificate.clone();
                     if !certificate.verify_signatures(context.get_committee()) {
                         certificate.signatures.clear();
+                    }
+                    let earlier = self.earlier_answers.entry(first_height).or_default();
+                    earlier.add_statement(&context.generations, author, certificate.clone());
+                    if self.earlier_answers.len() > MAX_REMEMBERED_HEIGHTS {
+                        self.earlier_answers.pop_first();
                     }
                     confirmations.add_statement(&context.generations, author, certificate);
                 }

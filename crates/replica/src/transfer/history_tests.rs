@@ -178,6 +178,17 @@ fn a_signer_in_an_earlier_answer_counts_only_with_a_valid_signature_of_the_same_
 }
 
 #[test]
+fn answers_of_sources_that_run_in_turns_add_up() {
+    let mut fixture = Fixture::new();
+    let header = fixture.create_header(400);
+    for (source, signer, expected) in [(1, 3, false), (2, 4, true)] {
+        fixture.start_confirmation(400);
+        let certificate = fixture.certify_header(header.clone(), signer);
+        assert_eq!(fixture.send_answer(source, certificate), Some(expected));
+    }
+}
+
+#[test]
 fn passes_without_a_source_try_every_height_with_few_stalls_each() {
     let gaps = RangeInclusiveSet::from_iter([1..=1_000]);
     let mut tried_heights = BTreeSet::new();

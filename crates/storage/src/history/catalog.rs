@@ -96,6 +96,10 @@ pub(super) struct Catalog {
     pub required_segments: BTreeMap<Height, Segment>,
     /// Every segment that ends up to this height is required.
     pub segmented_height: Height,
+    /// The latest logged block that the stream has appended or passed over.
+    pub streamed_height: Height,
+    /// The end of the segment that the sealer is merging from the log.
+    pub merging_height: Option<Height>,
     /// With their lengths when their footers were last read.
     pub files: BTreeMap<FilePair, Option<FileLengths>>,
     pub file_bytes: u64,

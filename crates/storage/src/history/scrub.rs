@@ -2,8 +2,9 @@
 
 use std::io;
 use std::ops::Bound;
+use std::sync::Arc;
 
-use wulan_types::{Height, Micros, SECOND};
+use wulan_types::{Committee, Height, Micros, SECOND};
 
 use super::files::FilePair;
 use super::local::History;
@@ -11,9 +12,13 @@ use super::reader::HistoryReader;
 use super::segment::SegmentVerifier;
 use super::stored_block::VerificationDepth;
 use crate::manifest::{ManifestFile, ScrubProgress};
+use crate::snapshots::{list_chain_states, scrub_chain_state};
 
 /// A small history is read faster, and more often, than the period demands.
 const MIN_BYTES_PER_S: u64 = 10_000_000;
+/// Such passes take a tenth of the time, within these intervals.
+const IDLE_FACTOR: u64 = 10;
+const MIN_PASS_INTERVAL: Micros = 10 * SECOND;
 const MAX_PASS_INTERVAL: Micros = 3_600 * SECOND;
 /// Bounds the burst after a pause.
 const MAX_CREDIT_DURATION: Micros = SECOND;
@@ -26,6 +31,8 @@ const SAVE_INTERVAL: Micros = 60 * SECOND;
 enum Cursor {
     Log(Height),
     Files(Bound<FilePair>),
+    /// The heights of the chain states that remain.
+    States(Vec<Height>),
 }
 
 pub(crate) struct Scrubber {
@@ -39,6 +46,8 @@ pub(crate) struct Scrubber {
     credit_bytes: i64,
     stepped_at: Option<Micros>,
     saved_at: Micros,
+    /// Verifies the chain states, which have no checksum.
+    pub committee: Option<Arc<Committee>>,
 }
 
 impl Scrubber {
@@ -56,6 +65,7 @@ impl Scrubber {
             credit_bytes: 0,
             stepped_at: None,
             saved_at: 0,
+            committee: None,
         }
     }
 
@@ -69,7 +79,9 @@ impl Scrubber {
         let (previous_progress, previous_pass_count) = (self.progress, self.pass_count);
         // Nothing in a new directory is older than this.
         self.progress.verified_at.get_or_insert(now);
-        let interval = self.period_s.saturating_mul(SECOND).min(MAX_PASS_INTERVAL);
+        let interval = (history.get_file_bytes() / MIN_BYTES_PER_S * IDLE_FACTOR * SECOND)
+            .clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)
+            .min(self.period_s.saturating_mul(SECOND));
         if self.cursor.is_none()
             && self.progress.started_at.is_none_or(|time| now.abs_diff(time) >= interval)
         {
@@ -123,13 +135,21 @@ impl Scrubber {
                 });
                 return Ok(verified.map_or(0, |(_, byte_count)| byte_count));
             }
-            Some(Cursor::Files(start)) => self.start_next_pair(history, start),
+            Some(Cursor::Files(start)) => self.start_next_pair(history, start)?,
+            Some(Cursor::States(ref mut heights)) => {
+                if let Some((height, committee)) = heights.pop().zip(self.committee.as_ref()) {
+                    return scrub_chain_state(&history.layout, height, committee);
+                }
+                (self.cursor, self.progress.next_height) = (None, None);
+                self.progress.verified_at = self.progress.started_at;
+                self.pass_count += 1;
+            }
             None => {}
         }
         Ok(0)
     }
 
-    fn start_next_pair(&mut self, history: &History, start: Bound<FilePair>) {
+    fn start_next_pair(&mut self, history: &History, start: Bound<FilePair>) -> io::Result<()> {
         let is_fragment =
             matches!(start, Bound::Included(pair) | Bound::Excluded(pair) if pair.is_fragment);
         let next =
@@ -148,11 +168,8 @@ impl Scrubber {
             None if is_fragment => {
                 self.cursor = Some(Cursor::Files(Bound::Included(FilePair::create_segment_key(0))));
             }
-            None => {
-                (self.cursor, self.progress.next_height) = (None, None);
-                self.progress.verified_at = self.progress.started_at;
-                self.pass_count += 1;
-            }
+            None => self.cursor = Some(Cursor::States(list_chain_states(&history.layout)?)),
         }
+        Ok(())
     }
 }

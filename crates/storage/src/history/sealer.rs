@@ -64,7 +64,8 @@ fn contains_segment(heights: &HeightSet, segment: &Segment) -> bool {
 }
 
 impl Sealer {
-    /// Merges or repairs at most one segment. Returns whether it did. Old files are converted only
+    /// Streams, merges or repairs at most one segment, so that snapshots and pruning get their turn
+    /// under any load. Returns whether it did. Old files are converted only
     /// if `can_convert`, since they may be deleted much later.
     pub fn run_step(
         &mut self,
@@ -74,8 +75,13 @@ impl Sealer {
         scrub_started_at: Micros,
     ) -> io::Result<bool> {
         self.stream.start_step(now, scrub_started_at, can_convert);
-        self.commit_streamed_segments(history);
-        let selected = self.select_segment(&history.catalog.lock(), can_convert, now);
+        let has_streamed = self.commit_streamed_segment(history, Height::MAX);
+        let mut catalog = history.catalog.lock();
+        let selected = self.select_segment(&catalog, can_convert, now);
+        catalog.merging_height = (selected.map(|(segment, _)| segment))
+            .filter(|own| catalog.logged_blocks.range(own.get_heights()).next().is_some())
+            .map(|segment| segment.last_height);
+        drop(catalog);
         if let Some((segment, is_readable)) = selected {
             let pending = self.pending_segments.entry(segment.first_height).or_default();
             pending.backoff.record_attempt(now);
@@ -88,21 +94,24 @@ impl Sealer {
                 self.pending_segments.remove(&segment.first_height);
             }
         }
-        self.delete_unused_files(history).map(|()| selected.is_some())
+        self.delete_unused_files(history).map(|()| has_streamed || selected.is_some())
     }
 
-    fn commit_streamed_segments(&mut self, history: &History) {
-        while let Some((segment, writer)) = self.stream.complete_segment(history) {
-            let sources = history.catalog.lock().list_unsealed_sources(&segment.get_heights());
-            match history.commit_files(history.create_pair(segment.get_heights(), false), writer) {
-                Ok(()) => {
-                    wulan_types::mark_coverage("segment_is_streamed", true);
-                    self.pending_segments.remove(&segment.first_height);
-                    self.release_sources(history, segment, sources);
-                }
-                Err(error) => tracing::warn!(?segment, %error, "cannot commit the open segment"),
+    /// Returns whether the stream has completed a segment up to `max_height`.
+    fn commit_streamed_segment(&mut self, history: &History, max_height: Height) -> bool {
+        let Some((segment, writer)) = self.stream.complete_segment(history, max_height) else {
+            return false;
+        };
+        let sources = history.catalog.lock().list_unsealed_sources(&segment.get_heights());
+        match history.commit_files(history.create_pair(segment.get_heights(), false), writer) {
+            Ok(()) => {
+                wulan_types::mark_coverage("segment_is_streamed", true);
+                self.pending_segments.remove(&segment.first_height);
+                self.release_sources(history, segment, sources);
             }
+            Err(error) => tracing::warn!(?segment, %error, "cannot commit the open segment"),
         }
+        true
     }
 
     fn release_sources(&mut self, history: &History, segment: Segment, sources: Vec<Source>) {
@@ -120,6 +129,12 @@ impl Sealer {
     ) -> Option<(Segment, bool)> {
         let mut coverage = None;
         list_unfinished_segments(catalog, can_convert).find_map(|segment| {
+            // The stream is yet to reach it.
+            let unstreamed = segment.first_height.max(catalog.streamed_height + 1)..;
+            let next_logged = catalog.logged_blocks.range(unstreamed).next();
+            if next_logged.is_some_and(|(&height, _)| height <= segment.last_height) {
+                return None;
+            }
             let (readable, gaps) = coverage
                 .get_or_insert_with(|| (catalog.list_readable_heights(), catalog.list_gaps()));
             let is_readable = contains_segment(readable, &segment);
@@ -173,7 +188,7 @@ impl Sealer {
         height: Height,
         skipped_batches: Vec<LoggedBatch>,
     ) -> io::Result<()> {
-        self.commit_streamed_segments(history);
+        while self.commit_streamed_segment(history, height) {}
         let catalog = history.catalog.lock();
         let gaps = catalog.list_gaps();
         let heights = previous_height.min(height - 1) + 1..=height;

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    Batch, BatchForm, BatchId, Block, BlockCertificate, Committee, Height, ReplicaId, Request,
+    Batch, BatchForm, BatchId, Block, BlockCertificate, BlockDecision, Committee, Height,
+    ReplicaId, Request,
 };
 
 use crate::error::create_data_error;
@@ -63,6 +64,13 @@ impl StoredBlock {
             "the header at height {height} does not match the stored {invalid_part}"
         )))
     }
+}
+
+/// All absent decisions have one digest, so a source can give a block of rules version 5 or later
+/// the variant of a legacy version.
+pub(crate) fn has_legacy_absence(block: &Block) -> bool {
+    block.commitments.is_some()
+        && matches!(block.decision, BlockDecision::Version1Absent | BlockDecision::Version2Absent)
 }
 
 /// Returns whether `block` has an entry for each of `digests`.
@@ -140,7 +148,10 @@ pub(crate) struct EncodedBlock {
 
 impl EncodedBlock {
     pub fn new(stored: StoredBlock, member: ReplicaId) -> Self {
-        let StoredBlock { block, certificate, batches, requests } = stored;
+        let StoredBlock { mut block, certificate, batches, requests } = stored;
+        if has_legacy_absence(&block) {
+            Arc::make_mut(&mut block).decision = BlockDecision::Absent;
+        }
         let batches = batches.iter().map(|batch| EncodedBatch::new(batch, member)).collect();
         Self { block, block_bytes: None, certificate, batches, requests }
     }

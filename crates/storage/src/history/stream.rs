@@ -47,20 +47,25 @@ impl SegmentStream {
         });
     }
 
-    /// Appends the logged blocks whose segments are known, until one of these is complete.
-    pub fn complete_segment(&mut self, history: &History) -> Option<(Segment, FileWriter)> {
+    /// Appends the logged blocks whose segments are known, up to `max_height`, until one of these is complete.
+    pub fn complete_segment(
+        &mut self,
+        history: &History,
+        max_height: Height,
+    ) -> Option<(Segment, FileWriter)> {
         let queue = std::mem::take(&mut *history.frame_queue.lock());
         self.frames.add_frames(queue);
         loop {
-            let catalog = history.catalog.lock();
+            let mut catalog = history.catalog.lock();
             let (&height, logged) = catalog.logged_blocks.range(self.height + 1..).next()?;
-            if height > catalog.segmented_height {
+            if height > catalog.segmented_height.min(max_height) {
                 return None;
             }
             let is_first = height == 1 || catalog.required_segments.contains_key(&(height - 1));
             let ended = catalog.required_segments.get(&height).copied();
             let is_new = catalog.find_sealed_segment(height).is_none();
             let logged = logged.clone();
+            catalog.streamed_height = height;
             drop(catalog);
             if std::mem::replace(&mut self.height, height) + 1 != height || is_first || !is_new {
                 self.files = None;
@@ -96,5 +101,21 @@ impl SegmentStream {
         let block = logged.read_encoded_block(&history.layout, &mut self.frames)?;
         _ = logged.key_hashes.set(files.writer.append_encoded_block(block)?.into());
         Ok(())
+    }
+}
+
+impl History {
+    /// Returns about how many bytes of log the sealer has yet to copy, and whether it can proceed.
+    pub fn measure_backlog(&self, log_file_bytes: u64) -> (u64, bool) {
+        let catalog = self.catalog.lock();
+        let height = catalog.merging_height.unwrap_or(Height::MAX).min(catalog.streamed_height);
+        let mut blocks = catalog.logged_blocks.range(height + 1..);
+        let Some(((&first_height, first), (_, last))) = blocks.next().zip(blocks.next_back())
+        else {
+            return (0, false);
+        };
+        let [start, end] =
+            [first, last].map(|own| own.certificate.file * log_file_bytes + own.certificate.offset);
+        (end.saturating_sub(start), first_height <= catalog.segmented_height)
     }
 }

@@ -15,6 +15,7 @@ mod records;
 mod recovery;
 mod stepped;
 mod threaded;
+mod throttle;
 mod tracker;
 mod workers;
 mod writer;

@@ -57,6 +57,8 @@ struct Replay {
     damage: LogDamage,
     /// The latest file in which a rejoin was under way.
     rejoin_file: Option<LogFileId>,
+    /// Whether the marker is the only evidence of lost records.
+    is_only_behind_marker: bool,
 }
 
 impl Recovery {
@@ -159,8 +161,10 @@ impl Recovery {
             file.sync_data()?;
         }
         let (tracker, marker) = (std::mem::take(&mut replay.tracker), self.marker.take());
-        let open_writer =
-            move || LogWriter::new(self.get_store(), tracker, self.open_next_file(replay)?);
+        let defers_rejoin = replay.is_only_behind_marker;
+        let open_writer = move || {
+            LogWriter::new(self.get_store(), tracker, self.open_next_file(replay)?, defers_rejoin)
+        };
         Ok((Box::new(open_writer), marker))
     }
 
@@ -228,6 +232,7 @@ impl Recovery {
         progress.merge_progress(snapshot.map(LogProgress::from).unwrap_or_default());
         let is_old_copy =
             self.marker.as_ref().is_some_and(|marker| marker.detect_rollback(*progress));
+        replay.is_only_behind_marker = is_old_copy && replay.damage.is_empty();
         replay.summary.is_damaged = is_old_copy || !(replay.damage.is_empty() || is_known);
         Ok(replay)
     }

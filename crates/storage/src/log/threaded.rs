@@ -10,6 +10,7 @@ use wulan_types::Record;
 
 use super::marker::MarkerFile;
 use super::queue::{Command, create_stopped_error};
+use super::throttle::Throttle;
 use super::workers::{STEP_INTERVAL, Workers};
 use super::writer::{LogObserver, LogOpener, LogWriter, SyncUrgency};
 use crate::{Storage, StorageError};
@@ -17,6 +18,7 @@ use crate::{Storage, StorageError};
 /// How long the log waits for another record's sync, before it syncs a certificate alone, or
 /// reports the last sync with a `SyncPoint` frame.
 const IDLE_DELAY: Duration = Duration::from_millis(50);
+const THROTTLE_INTERVAL: Duration = Duration::from_millis(2);
 
 type SyncCallback = Box<dyn Fn(Result<u64, StorageError>) + Send>;
 
@@ -110,7 +112,8 @@ impl LogThread {
             }
         }
         // Dropping `commands` releases the callers that wait for a reply.
-        let result = open_writer().and_then(|writer| self.process_commands(writer, commands));
+        let result =
+            open_writer().and_then(|writer| self.process_commands(writer, commands, stop_signal));
         self.storage.log_queue.set_running(false);
         if let Err(error) = result {
             (self.on_synced)(Err(error.into()));
@@ -121,7 +124,9 @@ impl LogThread {
         &mut self,
         mut writer: LogWriter,
         commands: Receiver<Command>,
+        stop_signal: &Receiver<()>,
     ) -> io::Result<()> {
+        let mut throttle = Throttle::new(self.storage.space.lock().status.max_backlog_bytes);
         loop {
             let timeout = self
                 .idle_deadline
@@ -132,6 +137,9 @@ impl LogThread {
             };
             for command in first_command.into_iter().chain(commands.try_iter()) {
                 let is_last = matches!(command, Command::Stop);
+                if matches!(command, Command::Append(_)) {
+                    self.wait_for_sealer(&mut throttle, &mut writer, stop_signal)?;
+                }
                 writer.handle_command(command, self)?;
                 if is_last {
                     return Ok(());
@@ -146,6 +154,28 @@ impl LogThread {
                 Some(_) => writer.sync_group(self)?,
                 None if is_idle => writer.write_sync_point(self)?,
                 None => {}
+            }
+        }
+    }
+
+    fn wait_for_sealer(
+        &mut self,
+        throttle: &mut Throttle,
+        writer: &mut LogWriter,
+        stop_signal: &Receiver<()>,
+    ) -> io::Result<()> {
+        loop {
+            let (backlog_bytes, is_shrinking) =
+                self.storage.history.measure_backlog(self.storage.config.log_file_bytes);
+            if !throttle.must_wait(backlog_bytes, is_shrinking) {
+                return Ok(());
+            }
+            // The earlier records need not wait.
+            if writer.sync_urgency.is_some() {
+                writer.sync_group(self)?;
+            }
+            if stop_signal.recv_timeout(THROTTLE_INTERVAL) != Err(RecvTimeoutError::Timeout) {
+                return Ok(());
             }
         }
     }

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use wulan_types::{Record, SnapshotManifest};
 
 use super::file_writer::LogFileWriter;
+use super::marker::LogProgress;
 use super::queue::Command;
 use super::records::encode_record;
 use super::tracker::{Checkpoint, Tracker};
@@ -50,10 +51,19 @@ pub(super) struct LogWriter {
     /// Whether no frame reports the last sync yet.
     pub needs_sync_point: bool,
     is_spare_requested: bool,
+    /// Whether only the marker has shown that the log is old, and the log has not advanced since.
+    /// Until then the marker alone keeps the replica rejoining, so that its deletion ends that.
+    defers_rejoin: bool,
+    has_deferred_rejoin: bool,
 }
 
 impl LogWriter {
-    pub fn new(storage: Arc<Storage>, tracker: Tracker, active: LogFileWriter) -> io::Result<Self> {
+    pub fn new(
+        storage: Arc<Storage>,
+        tracker: Tracker,
+        active: LogFileWriter,
+        defers_rejoin: bool,
+    ) -> io::Result<Self> {
         storage.allocator.set_active_file(active.file_id);
         storage.log_queue.set_running(true);
         let mut writer = Self {
@@ -66,6 +76,8 @@ impl LogWriter {
             sync_urgency: None,
             needs_sync_point: false,
             is_spare_requested: false,
+            defers_rejoin,
+            has_deferred_rejoin: false,
         };
         writer.repeat_rejoin_state().map(|()| writer)
     }
@@ -102,7 +114,19 @@ impl LogWriter {
         observer: &mut impl LogObserver,
     ) -> io::Result<()> {
         for record in records {
-            self.push_record(record)?;
+            match record {
+                Record::RejoinState { is_rejoining: true } if self.defers_rejoin => {
+                    self.has_deferred_rejoin = true;
+                }
+                Record::RejoinState { .. } => {
+                    (self.defers_rejoin, self.has_deferred_rejoin) = (false, false);
+                    self.push_record(record)?;
+                }
+                _ => {
+                    self.write_deferred_rejoin(|progress| progress.add_record(record))?;
+                    self.push_record(record)?;
+                }
+            }
             self.appended_count += 1;
             let is_lazy = matches!(record, Record::Certificate(_));
             let urgency = if is_lazy { SyncUrgency::Lazy } else { SyncUrgency::Immediate };
@@ -114,6 +138,23 @@ impl LogWriter {
             }
         }
         self.storage.log_queue.release_records(records);
+        Ok(())
+    }
+
+    /// The record must precede all that makes the log look newer, as `advance_progress` may.
+    fn write_deferred_rejoin(
+        &mut self,
+        advance_progress: impl FnOnce(&mut LogProgress),
+    ) -> io::Result<()> {
+        if !self.defers_rejoin {
+            return Ok(());
+        }
+        let mut progress = self.tracker.progress;
+        advance_progress(&mut progress);
+        self.defers_rejoin = progress == self.tracker.progress;
+        if !self.defers_rejoin && std::mem::take(&mut self.has_deferred_rejoin) {
+            self.push_record(&Record::RejoinState { is_rejoining: true })?;
+        }
         Ok(())
     }
 
@@ -203,6 +244,7 @@ impl LogWriter {
         snapshot: &SnapshotManifest,
         observer: &mut impl LogObserver,
     ) -> io::Result<Checkpoint> {
+        self.write_deferred_rejoin(|progress| progress.merge_progress(snapshot.into()))?;
         // Damage before the replay position is ignored, so a durable `RejoinState` must follow it.
         let end_position =
             Location { file: self.active.file_id, offset: self.active.group.end_offset };

@@ -5,11 +5,11 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use wulan_types::{Height, SnapshotCertificate, encode};
+use wulan_types::{Committee, Height, SnapshotCertificate, encode, hash_chunk};
 
 use super::chunks::ChunkStore;
 use crate::error::PathContext;
-use crate::file_system::{OsFileSystem, allow_missing};
+use crate::file_system::{OpenMode, OsFileSystem, allow_missing};
 use crate::layout::Layout;
 
 fn get_state_path(layout: &Layout, height: Height) -> PathBuf {
@@ -52,4 +52,39 @@ pub(crate) fn read_chain_state(
     let path = get_state_path(layout, height);
     let bytes = allow_missing(layout.file_system.read_file(&path))?;
     bytes.map(|bytes| borsh::from_slice(&bytes).with_path(&path)).transpose()
+}
+
+/// Returns whether `chunk` is the first of the certified snapshot at `height`.
+pub fn verify_chain_state(
+    (certificate, chunk): &(SnapshotCertificate, Vec<u8>),
+    height: Height,
+    committee: &Committee,
+) -> bool {
+    certificate.manifest.height == height
+        && certificate.manifest.chunk_digests.first() == Some(&hash_chunk(chunk))
+        && certificate.verify_signatures(committee)
+}
+
+/// Deletes the state at `height` if it is damaged, and returns its length. No peer serves one, and
+/// an audit can do with an earlier state.
+pub(crate) fn scrub_chain_state(
+    layout: &Layout,
+    height: Height,
+    committee: &Committee,
+) -> io::Result<u64> {
+    let path = get_state_path(layout, height);
+    let Some(file) = allow_missing(layout.file_system.open_file(&path, OpenMode::Read))? else {
+        return Ok(0);
+    };
+    let mut bytes = Vec::new();
+    file.evict_pages();
+    let has_bad_sector = file.read_intact_sectors(&mut bytes)?.is_some();
+    if !borsh::from_slice(&bytes).is_ok_and(|state| verify_chain_state(&state, height, committee)) {
+        tracing::error!(height, has_bad_sector, "a chain state is damaged");
+        // A read error may pass.
+        if !has_bad_sector {
+            allow_missing(layout.file_system.remove_file(&path))?;
+        }
+    }
+    Ok(bytes.len() as u64)
 }

@@ -7,8 +7,8 @@ mod commit;
 mod leases;
 mod store;
 
-pub use chain_states::adopt_chain_state;
-pub(crate) use chain_states::{list_chain_states, read_chain_state};
+pub use chain_states::{adopt_chain_state, verify_chain_state};
+pub(crate) use chain_states::{list_chain_states, read_chain_state, scrub_chain_state};
 pub(crate) use checkpoints::CheckpointFiles;
 pub(crate) use chunks::ChunkStore;
 pub(crate) use commit::{CommittedParts, Snapshots};

@@ -2,6 +2,8 @@
 #![allow(clippy::unwrap_used)]
 
 mod archive;
+mod backlog;
+mod blocking_disk;
 mod chain;
 mod crashes;
 mod damage;

@@ -155,6 +155,29 @@ fn marker_detects_a_copy_that_lacks_one_block_or_one_vote() {
 }
 
 #[test]
+fn rejoin_that_only_the_marker_caused_is_logged_before_the_log_advances() {
+    for has_advanced in [false, true] {
+        let disk = create_disk(0);
+        let mut process = Process::start(&disk).unwrap();
+        process.append_vote(3);
+        let copy = disk.create_copy();
+        process.append_vote(9);
+        let marker = (&disk as &dyn FileSystem).read_file(MARKER_PATH.as_ref()).unwrap();
+        let file_system: Arc<dyn FileSystem> = Arc::new(copy.clone());
+        file_system.replace_file(MARKER_PATH.as_ref(), &marker).unwrap();
+        let mut process = Process::start(&copy).unwrap();
+        process.log.append(vec![Record::RejoinState { is_rejoining: true }]).unwrap();
+        process.append_vote(if has_advanced { 4 } else { 2 });
+        drop(process);
+        file_system.remove_file(MARKER_PATH.as_ref()).unwrap();
+        let mut is_rejoining = false;
+        let mut visit = |record| is_rejoining |= matches!(record, Record::RejoinState { .. });
+        open_recovery(&copy, 0, MARKER_PATH).unwrap().replay_records(&mut visit).unwrap();
+        assert_eq!(is_rejoining, has_advanced);
+    }
+}
+
+#[test]
 fn marker_never_precedes_the_sync_of_the_log() {
     let disk = create_disk(0);
     let mut process = Process::start(&disk).unwrap();

@@ -1,5 +1,6 @@
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::Result;
 use parking_lot::Mutex;
@@ -120,6 +121,10 @@ impl Chain {
         LocalHistory { watermark: 1, sealed_segments: sealed.collect(), readers: vec![reader] }
     }
 
+    pub fn create_key_history(&self) -> KeyHistory {
+        KeyHistory::new(&self.cluster.genesis, self.cluster.committee.scheme.clone())
+    }
+
     /// The member's data directory has all blocks.
     pub fn create_empty_archive(&self, id: ReplicaId) -> TestArchive {
         let (home, mut config) = (tempfile::tempdir().unwrap(), ArchiveConfig::default());
@@ -131,14 +136,22 @@ impl Chain {
             history,
             peers: Arc::default(),
             path_to_damage: Arc::default(),
+            key_history: Arc::new(self.create_key_history().into()),
+            reserved_bytes: Arc::default(),
         };
         ArchiveStore::create(&config, member.get_identity()).unwrap();
-        let archiver = Archiver::open(&config, Box::new(member.clone())).unwrap();
-        archiver.watch_location().unwrap();
+        let archiver = open_archiver(&config, &member);
         TestArchive { home, member, archiver }
     }
 
     /// The member's data directory has pruned all blocks.
+    pub fn create_pruned_member(&self, id: ReplicaId) -> TestArchive {
+        let archive = self.create_empty_archive(id);
+        archive.prune_data_directory();
+        archive
+    }
+
+    /// The member has archived and pruned all blocks.
     pub fn create_full_archive(&self, id: ReplicaId) -> TestArchive {
         let archive = self.create_empty_archive(id);
         archive.archiver.upload_segments().unwrap();
@@ -151,10 +164,19 @@ impl Chain {
 pub struct TestMember {
     id: ReplicaId,
     cluster: TestCluster,
-    history: Arc<Mutex<LocalHistory>>,
+    pub history: Arc<Mutex<LocalHistory>>,
     pub peers: Arc<Mutex<Vec<Arc<dyn SegmentCatalog>>>>,
     /// This file is damaged once, between its upload and its verification.
     pub path_to_damage: Arc<Mutex<Option<PathBuf>>>,
+    pub key_history: Arc<Mutex<KeyHistory>>,
+    pub reserved_bytes: Arc<Mutex<Option<u64>>>,
+}
+
+fn open_archiver(config: &ArchiveConfig, member: &TestMember) -> Archiver {
+    let mut archiver = Archiver::open(config, Box::new(member.clone())).unwrap();
+    archiver.unreadable_timeout = Duration::ZERO;
+    archiver.watch_location().unwrap();
+    archiver
 }
 
 impl Member for TestMember {
@@ -170,13 +192,17 @@ impl Member for TestMember {
         Ok(self.history.lock().clone())
     }
 
+    fn find_reserved_bytes(&self, _: &Path) -> Option<u64> {
+        *self.reserved_bytes.lock()
+    }
+
     fn store_key_history(&self, _: &KeyHistory) {}
 
     fn read_key_history(&self) -> Result<KeyHistory> {
         // Each verification begins with this call. The lock keeps all threads from reading earlier.
         let mut path_to_damage = self.path_to_damage.lock();
         path_to_damage.take_if(|path| path.exists()).inspect(|path| flip_byte(path, 0));
-        Ok(KeyHistory::new(&self.cluster.genesis, self.cluster.committee.scheme.clone()))
+        Ok(self.key_history.lock().clone())
     }
 
     fn connect_to_peers(&self, _: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>> {
@@ -202,9 +228,22 @@ impl TestArchive {
     }
 
     pub fn restart_process(&mut self) {
-        self.archiver =
-            Archiver::open(&self.archiver.config, Box::new(self.member.clone())).unwrap();
-        self.archiver.watch_location().unwrap();
+        self.archiver = open_archiver(&self.archiver.config, &self.member);
+    }
+
+    /// Stores the files of `source`, as a copy of another archive of this member would.
+    pub fn store_segment(&self, heights: Heights, source: MemorySource) {
+        for (file, bytes) in source.0 {
+            let path = self.get_path(heights.clone(), file);
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::write(path, bytes).unwrap();
+        }
+    }
+
+    pub fn delete_segment(&self, heights: Heights) {
+        for file in SegmentFile::ALL {
+            std::fs::remove_file(self.get_path(heights.clone(), file)).unwrap();
+        }
     }
 
     pub fn get_directory(&self) -> PathBuf {
@@ -223,6 +262,14 @@ impl TestArchive {
         self.archiver.start_check(depth);
         self.archiver.run_requested_check().unwrap().unwrap();
         self.get_status()
+    }
+
+    /// Starts the threads, and returns the replica's reader.
+    pub fn start_process(&self) -> ArchiveReader {
+        let config = &self.archiver.config;
+        ArchiveProcess::start_threads(config, self.member.clone()).unwrap().unwrap();
+        let cluster_id = self.member.get_identity().cluster_id;
+        ArchiveReader::new(Arc::new(LocalArchive::new(&config.socket_file)), cluster_id)
     }
 
     pub fn create_reader(&self) -> ArchiveReader {
@@ -248,7 +295,7 @@ pub fn assert_remittances(reader: &dyn HistoryReader) {
     }
 }
 
-pub fn flip_byte(path: &std::path::Path, offset: usize) {
+pub fn flip_byte(path: &Path, offset: usize) {
     let mut bytes = std::fs::read(path).unwrap();
     bytes[offset] ^= 1;
     std::fs::write(path, bytes).unwrap();

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::{PermissionsExt, symlink};
 use std::process::Command;
+use std::time::{Duration, SystemTime};
 
 use wulan_storage::history::SegmentFile;
 
@@ -126,7 +127,7 @@ fn segments_are_found_across_directories_and_gaps() {
     let store = &archive.archiver.store;
     let segments = [99_999..=165_534, 165_535..=200_000, 9_000_000..=9_000_000];
     for heights in &segments {
-        store.write_file(&create_segment(heights), SegmentFile::Share, "-".into()).unwrap();
+        store.create_file(&create_segment(heights), SegmentFile::Share, "-".into()).unwrap();
     }
     for (height, expected_index) in [
         (165_534, 0),
@@ -156,6 +157,7 @@ fn foreign_entries_are_ignored_and_replace_no_lost_file() {
         }
         fs::create_dir(parent.join("lost+found")).unwrap();
         symlink("absent", parent.join("dangling")).unwrap();
+        symlink("0000000-loop", parent.join("0000000-loop")).unwrap();
     }
     archive.archiver.upload_segments().unwrap();
     archive.prune_data_directory();
@@ -167,17 +169,29 @@ fn foreign_entries_are_ignored_and_replace_no_lost_file() {
 }
 
 #[test]
-fn unreadable_entry_is_named_and_the_upload_resumes_after_its_removal() {
+fn staging_files_of_an_earlier_process_are_deleted() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    let create_file = |name: &str, time| {
+        let path = archive.get_path(1..=3, SegmentFile::Share).with_extension(name);
+        fs::File::create(&path).unwrap().set_modified(time).unwrap();
+        path
+    };
+    let (earlier, now) = (SystemTime::UNIX_EPOCH, SystemTime::now() + Duration::from_secs(1));
+    let paths = [("share#1", earlier), ("share#2", now), ("notes#1", earlier)]
+        .map(|(name, time)| create_file(name, time));
+    archive.run_check(CheckDepth::Names);
+    assert_eq!(paths.map(|path| path.exists()), [false, true, true]);
+}
+
+#[test]
+fn upload_leaves_the_reserve_of_a_shared_volume_to_the_replica() {
     let archive = Chain::new(4).create_empty_archive(PAYEE);
-    let path = archive.get_path(1..=3, SegmentFile::Share).with_file_name("symlink-loop");
-    fs::create_dir_all(path.parent().unwrap()).unwrap();
-    symlink(&path, &path).unwrap();
-    let error = format!("{:#}", archive.archiver.upload_segments().unwrap_err());
-    assert!(error.contains("symlink-loop"), "{error}");
-    assert_eq!(archive.get_status().archived_heights, []);
-    fs::remove_file(path).unwrap();
+    *archive.member.reserved_bytes.lock() = Some(u64::MAX);
+    let error = archive.archiver.upload_segments().unwrap_err().to_string();
+    assert!(error.contains("shares the data directory's volume"), "{error}");
+    assert!(!archive.get_directory().join("segments").exists());
+    *archive.member.reserved_bytes.lock() = Some(0);
     archive.archiver.upload_segments().unwrap();
-    archive.archiver.watch_location().unwrap();
     archive.assert_complete();
 }
 

@@ -6,6 +6,7 @@ use wulan_storage::history::{HistoryReader, ReadError, SegmentFile};
 
 use super::harness::*;
 use crate::CheckDepth;
+use crate::store::create_segment;
 
 #[test]
 fn each_kind_of_damage_is_repaired_to_the_original_bytes() {
@@ -55,7 +56,10 @@ fn scrub_is_spread_over_its_period_and_continues_after_a_restart() {
     let period_s = archive.archiver.config.scrub_period_s;
     flip_byte(&archive.get_path(7..=9, SegmentFile::Share), 0);
     let count_steps = |archive: &TestArchive, time_s| {
-        (0..10).take_while(|_| archive.archiver.scrub_due_segment(time_s).unwrap()).count()
+        let assembler = &mut archive.archiver.create_local_assembler().unwrap();
+        (0..10)
+            .take_while(|_| archive.archiver.scrub_due_segment(assembler, time_s).unwrap())
+            .count()
     };
     assert_eq!([0, period_s / 2].map(|time_s| count_steps(&archive, time_s)), [0, 2]);
     archive.archiver.watch_location().unwrap();
@@ -81,4 +85,50 @@ fn damaged_upload_is_not_attested_until_it_is_repaired() {
         archive.run_check(CheckDepth::Names);
         archive.assert_complete();
     }
+}
+
+#[test]
+fn damage_is_repaired_in_each_of_overlapping_segments() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_full_archive(PAYEE);
+    let all_heights = [1..=3, 4..=6, 7..=9, 1..=9, 2..=2, 3..=5];
+    for heights in &all_heights[3..] {
+        archive.store_segment(heights.clone(), chain.seal_segment(PAYEE, heights.clone()));
+    }
+    archive.run_check(CheckDepth::Contents);
+    for heights in all_heights {
+        let path = archive.get_path(heights.clone(), SegmentFile::Blocks);
+        let original = fs::read(&path).unwrap();
+        flip_byte(&path, 0);
+        archive.restart_process();
+        archive.run_check(CheckDepth::Contents);
+        assert!(fs::read(&path).unwrap() == original, "{heights:?}");
+        archive.assert_complete();
+    }
+}
+
+#[test]
+fn interrupted_upload_of_a_longer_segment_hides_no_other() {
+    let mut archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    fs::write(archive.get_path(1..=20, SegmentFile::Remittances), "partial").unwrap();
+    archive.restart_process();
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [ALL_HEIGHTS]);
+    assert_remittances(&archive.create_reader());
+}
+
+#[test]
+fn replaced_file_supplies_what_its_successor_lacks() {
+    let chain = Chain::new(4);
+    let (archive, peer) = (chain.create_full_archive(PAYEE), chain.create_full_archive(2));
+    let poorer = chain.create_pruned_member(PAYEE);
+    poorer.add_peer(&peer);
+    poorer.run_check(CheckDepth::Names);
+    for file in SegmentFile::ALL {
+        let store = &archive.archiver.store;
+        assert!(store.save_damaged_file(&create_segment(&(4..=6)), file).unwrap());
+        fs::rename(poorer.get_path(4..=6, file), archive.get_path(4..=6, file)).unwrap();
+    }
+    archive.run_check(CheckDepth::Contents);
+    archive.assert_complete();
 }

@@ -11,12 +11,6 @@ use super::harness::*;
 use crate::store::create_segment;
 use crate::{CheckDepth, Heights, SegmentCatalog};
 
-fn create_absent_member(chain: &Chain) -> TestArchive {
-    let archive = chain.create_empty_archive(PAYEE);
-    archive.prune_data_directory();
-    archive
-}
-
 struct LyingArchive {
     list_heights: fn(Height) -> Option<Heights>,
     files: MemorySource,
@@ -35,7 +29,7 @@ impl SegmentCatalog for LyingArchive {
 #[test]
 fn share_and_remittances_are_decoded_once_enough_shards_are_reachable() {
     let chain = Chain::new(10);
-    let archive = create_absent_member(&chain);
+    let archive = chain.create_pruned_member(PAYEE);
     assert_eq!(archive.run_check(CheckDepth::Names).missing_heights, [ALL_HEIGHTS]);
     let shard_count = chain.cluster.committee.get_shard_code().get_data_shard_count();
     let peers = Vec::from_iter((2..).take(shard_count).map(|id| chain.create_full_archive(id)));
@@ -61,7 +55,7 @@ fn share_and_remittances_are_decoded_once_enough_shards_are_reachable() {
 #[test]
 fn archive_of_the_payer_alone_yields_the_remittances() {
     let chain = Chain::new(10);
-    let (archive, payer) = (create_absent_member(&chain), chain.create_full_archive(PAYER));
+    let (archive, payer) = (chain.create_pruned_member(PAYEE), chain.create_full_archive(PAYER));
     archive.add_peer(&payer);
     assert_eq!(archive.run_check(CheckDepth::Names).heights_without_share, [ALL_HEIGHTS]);
     assert_remittances(&archive.create_reader());
@@ -70,7 +64,7 @@ fn archive_of_the_payer_alone_yields_the_remittances() {
 #[test]
 fn forged_blocks_and_endless_claims_neither_enter_the_archive_nor_stop_the_restore() {
     let chain = Chain::new(10);
-    let (archive, mut forged) = (create_absent_member(&chain), chain.clone());
+    let (archive, mut forged) = (chain.create_pruned_member(PAYEE), chain.clone());
     for copies in &mut forged.blocks {
         Arc::make_mut(&mut copies[8].block).entries[0].outcome =
             Outcome::Rejected(Rejection::InsufficientFunds);
@@ -109,4 +103,31 @@ fn proof_of_an_inconsistent_request_stands_for_its_remittance() {
     let status = archive.run_check(CheckDepth::Names);
     assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![1..=10]));
     assert_eq!(archive.create_reader().read_single_requests(10), Ok(vec![]));
+}
+
+#[test]
+fn restore_leaves_the_open_segment_to_the_upload() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_empty_archive(2);
+    archive.member.history.lock().sealed_segments = [create_segment(&(1..=3))].into();
+    archive.restart_process();
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![1..=3]));
+}
+
+#[test]
+fn blocks_below_the_start_height_are_fetched_but_not_reported() {
+    let chain = Chain::new(4);
+    let (mut archive, peers) =
+        (chain.create_pruned_member(PAYEE), [2, 3].map(|id| chain.create_full_archive(id)));
+    archive.archiver.config.start_height = 7;
+    archive.restart_process();
+    for peer in &peers {
+        peer.delete_segment(4..=6);
+        peer.run_check(CheckDepth::Names);
+        archive.add_peer(peer);
+    }
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!(status.count_incomplete_heights(), 0);
+    assert_eq!(status.archived_heights, [1..=3, 7..=9]);
 }

@@ -68,3 +68,14 @@ fn start_makes_an_existing_directory_private() {
     let mode = fs::metadata(archive.get_directory()).unwrap().permissions().mode();
     assert_eq!(mode & 0o077, 0, "the mode is {mode:o}");
 }
+
+#[test]
+fn segment_that_a_listing_omits_is_unavailable_and_not_pruned() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    archive.delete_segment(4..=6);
+    let reader = archive.start_process();
+    assert!(matches!(reader.read_block(5), Err(ReadError::Unavailable { .. })));
+    assert!(matches!(reader.read_block(10), Err(ReadError::Pruned { .. })));
+    assert!(reader.read_block(7).is_ok());
+}

@@ -13,8 +13,16 @@ use super::parts::VolumeHeights;
 use super::report::AuditTotals;
 use crate::history::stored_history::StoredHistory;
 
+/// Release 0.5.0 wrote no version, and could record what it had not verified.
+pub const VERSION: u32 = 2;
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Checkpoint {
+    #[serde(default)]
+    pub version: u32,
+    /// The chain states up to this height are verified.
+    #[serde(default)]
+    pub verified_state_height: Height,
     /// See [`describe_history`].
     pub history: String,
     /// Without the blocks that lack a share or a remittance.
@@ -38,14 +46,14 @@ pub fn describe_history(history: &StoredHistory) -> String {
 }
 
 impl Checkpoint {
-    /// Returns `None` if the file does not exist.
+    /// Returns `None` if the file does not exist, or has another version.
     pub fn read_file(path: &Path) -> Result<Option<Self>> {
         let result = match std::fs::read(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
             result => result.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)),
         };
         result
-            .map(Some)
+            .map(|checkpoint: Self| (checkpoint.version == VERSION).then_some(checkpoint))
             .with_context(|| format!("--state {} is not an audit's state", path.display()))
     }
 

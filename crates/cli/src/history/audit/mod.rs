@@ -16,10 +16,11 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use clap::Args;
+use wulan_storage::history::ReadError;
 
 use self::checkpoint::Checkpoint;
 pub use self::explain::{ExplainArguments, run_explain};
-use self::pass::Audit;
+use self::pass::{Audit, FilledGap};
 use crate::files::replace_json_file;
 use crate::history::stored_history::SourceArguments;
 use crate::output::{Exit, Printer};
@@ -46,9 +47,20 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
     if let Some(Checkpoint { totals, .. }) = &checkpoint {
         printer.print_note(&format!("Continuing after height {}.", totals.last_height));
     }
-    let mut printed_heights = None;
+    let (mut printed_heights, mut last_totals) = (None, None::<report::AuditTotals>);
     loop {
-        let history = source.open_history()?;
+        let history = match (source.open_history(), &last_totals) {
+            (Err(error), Some(totals)) => {
+                // A volume that has been readable may return.
+                if printed_heights.take().is_some() {
+                    let error = ReadError::Unavailable { cause: format!("{error:#}") };
+                    totals.print_verdict(Err(error.into()), printer);
+                }
+                std::thread::sleep(FOLLOW_INTERVAL);
+                continue;
+            }
+            (result, _) => result?,
+        };
         let (mut audit, mut reported_at) = (Audit::new(&history), Instant::now());
         checkpoint.clone().map(|checkpoint| audit.resume_from(checkpoint)).transpose()?;
         let result = audit.check_history(|latest| {
@@ -63,13 +75,19 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             }
             checkpoint = Some(latest);
         });
+        if let Some(gap) = result.as_ref().err().and_then(|error| error.downcast_ref::<FilledGap>())
+        {
+            printer.print_note(&gap.to_string());
+            checkpoint = None;
+            continue;
+        }
         if result.is_err() || printed_heights.as_ref() != Some(&audit.verified_heights) {
             let exit = audit.totals.print_verdict(result, printer);
             if !follow || exit == Exit::Invalid || printer.has_output_failed() {
                 return Ok(exit);
             }
         }
-        printed_heights = Some(audit.verified_heights);
+        (printed_heights, last_totals) = (Some(audit.verified_heights), Some(audit.totals));
         std::thread::sleep(FOLLOW_INTERVAL);
     }
 }

@@ -33,10 +33,16 @@ pub enum Origin {
 pub struct VolumeHeights {
     pub archived: RangeInclusiveSet<Height>,
     pub retained: RangeInclusiveSet<Height>,
+    /// Those of `retained` that were read from their segment's files, with its index.
+    #[serde(default)]
+    pub sealed: RangeInclusiveSet<Height>,
 }
 
 impl VolumeHeights {
     pub fn insert_height(&mut self, origin: Origin, height: Height) {
+        if origin == Origin::Sealed {
+            self.sealed.insert(height..=height);
+        }
         match origin {
             Origin::Archive | Origin::LegacyArchive => self.archived.insert(height..=height),
             Origin::Sealed | Origin::Unsealed => self.retained.insert(height..=height),
@@ -77,7 +83,7 @@ pub fn list_parts(history: &StoredHistory, verified: &VolumeHeights) -> Result<V
     let mut parts = Vec::new();
     for segment in history.directory.list_segments() {
         if segment.last_height >= *retained.start()
-            && !verified.retained.overlaps(&segment.get_heights())
+            && verified.sealed.gaps(&segment.get_heights()).next().is_some()
         {
             unsealed.remove(segment.get_heights());
             parts.push(Part { segment, origin: Origin::Sealed });
@@ -87,18 +93,19 @@ pub fn list_parts(history: &StoredHistory, verified: &VolumeHeights) -> Result<V
     let legacy_archive = history.archives.legacy.as_ref();
     let mut unimported = legacy_archive.map(|archive| archive.heights.clone()).unwrap_or_default();
     verified.archived.iter().for_each(|run| unimported.remove(run.clone()));
-    let skip_verified = |height| verified.archived.get(&height).map_or(height, |run| run.end() + 1);
-    let mut next_height = skip_verified(1);
-    while let Some(archive) = &history.archives.current
-        && let Some(segment) = (archive.store.find_segment(next_height))
-            .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
-    {
-        next_height = skip_verified(segment.last_height + 1);
-        unimported.remove(segment.get_heights());
-        parts.push(Part { segment, origin: Origin::Archive });
+    if let Some(archive) = &history.archives.current {
+        for gap in verified.archived.gaps(&(1..=Height::MAX)) {
+            let listed = (archive.store.list_segments(&gap))
+                .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?;
+            for segment in listed.into_iter().map(|listed| listed.segment) {
+                unimported.remove(segment.get_heights());
+                parts.push(Part { segment, origin: Origin::Archive });
+            }
+        }
     }
     parts.extend(split_heights(unimported, Origin::LegacyArchive));
     parts.sort_unstable();
+    parts.dedup();
     Ok(parts)
 }
 
@@ -116,13 +123,13 @@ impl Part {
         }
     }
 
-    /// Returns the blocks that exist, and fails at any damage. It verifies no certificate.
+    /// Returns the blocks that exist and where they were read, and fails at any damage. It verifies no certificate.
     /// A segment is split into up to `task_count` tasks.
     pub fn verify_blocks(
         &self,
         history: &StoredHistory,
         task_count: u64,
-    ) -> Result<Vec<BlockSummary>> {
+    ) -> Result<(Origin, Vec<BlockSummary>)> {
         let reader: &dyn HistoryReader = match (self.origin, &history.archives.legacy) {
             (Origin::LegacyArchive, Some(archive)) => &**archive,
             _ => &*history.directory,
@@ -139,14 +146,15 @@ impl Part {
             self.verify_files(history, task_count)
                 .or_else(|_| self.verify_files(history, task_count))
         };
-        match self.origin {
-            Origin::Archive => verify_files().map(Option::unwrap_or_default),
-            Origin::Unsealed | Origin::LegacyArchive => verify_unsealed(),
-            // The replica may be sealing or pruning the segment.
-            Origin::Sealed => {
-                verify_files()?.map_or_else(|| Ok(verify_unsealed().unwrap_or_default()), Ok)
-            }
-        }
+        Ok(match self.origin {
+            Origin::Archive => (self.origin, verify_files()?.unwrap_or_default()),
+            Origin::Unsealed | Origin::LegacyArchive => (self.origin, verify_unsealed()?),
+            Origin::Sealed => match verify_files()? {
+                Some(blocks) => (self.origin, blocks),
+                // The replica may be sealing or pruning the segment.
+                None => (Origin::Unsealed, verify_unsealed().unwrap_or_default()),
+            },
+        })
     }
 
     /// Returns `None` if a required file is absent.

@@ -9,7 +9,7 @@ use rayon::prelude::*;
 use wulan_storage::history::{HistoryReader, SegmentFile};
 use wulan_types::{Digest, Height, KeyHistory, Signable};
 
-use super::checkpoint::{Checkpoint, describe_history};
+use super::checkpoint::{Checkpoint, VERSION, describe_history};
 use super::decisions::DecisionAudit;
 use super::parts::{BlockSummary, Origin, Part, VolumeHeights, list_parts};
 use super::report::AuditTotals;
@@ -31,7 +31,24 @@ pub struct Audit<'a> {
     found_heights: VolumeHeights,
     pub verified_heights: VolumeHeights,
     counted_heights: HeightSet,
+    verified_state_height: Height,
+    /// The last height of the checkpoint from which this pass continues.
+    resumed_height: Height,
+    /// Whether a block has come after a later one, so that its decision is not replayed.
+    has_late_block: bool,
     pub totals: AuditTotals,
+}
+
+/// A block has appeared below the checkpoint, which therefore lacks the replay of its decision.
+#[derive(Debug)]
+pub struct FilledGap(Height);
+
+impl std::error::Error for FilledGap {}
+
+impl std::fmt::Display for FilledGap {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+        write!(formatter, "Block {} has filled a gap, so the audit starts again.", self.0)
+    }
 }
 
 fn list_gaps(found: &HeightSet, expected: RangeInclusive<Height>) -> HeightSet {
@@ -49,12 +66,17 @@ impl<'a> Audit<'a> {
             found_heights: VolumeHeights::default(),
             verified_heights: VolumeHeights::default(),
             counted_heights: HeightSet::new(),
+            verified_state_height: 0,
+            resumed_height: 0,
+            has_late_block: false,
             totals: AuditTotals::default(),
         }
     }
 
     pub fn resume_from(&mut self, checkpoint: Checkpoint) -> Result<()> {
         checkpoint.check_history(self.history)?;
+        self.verified_state_height = checkpoint.verified_state_height;
+        self.resumed_height = checkpoint.totals.last_height;
         let Checkpoint { verified_heights, counted_heights, totals, key_changes, replay, .. } =
             checkpoint;
         key_changes.iter().try_for_each(|change| self.key_history.add_change(change))?;
@@ -65,6 +87,7 @@ impl<'a> Audit<'a> {
         (self.found_heights, self.verified_heights) = (verified_heights.clone(), verified_heights);
         (self.counted_heights, self.totals) = (counted_heights, totals);
         // Those blocks are verified again.
+        self.totals.first_unproven_height = None;
         self.totals.payloads.missing_batch_count = 0;
         self.totals.payloads.missing_own_request_count = 0;
         Ok(())
@@ -72,7 +95,9 @@ impl<'a> Audit<'a> {
 
     fn create_checkpoint(&self) -> Option<Checkpoint> {
         Some(Checkpoint {
-            replay: self.decisions.export_state()?,
+            version: VERSION,
+            verified_state_height: self.verified_state_height,
+            replay: self.decisions.export_state().filter(|_| !self.has_late_block)?,
             history: describe_history(self.history),
             verified_heights: self.verified_heights.clone(),
             counted_heights: self.counted_heights.clone(),
@@ -88,18 +113,18 @@ impl<'a> Audit<'a> {
         // A running replica soon deletes its snapshots, so they come first.
         self.chain_states = ChainStates::read_snapshots(directory)?;
         self.totals.snapshot_count = self.chain_states.count_snapshots();
-        let (parts, resumed_height) =
-            (list_parts(self.history, &self.verified_heights)?, self.totals.last_height);
+        let parts = list_parts(self.history, &self.verified_heights)?;
         for parts in parts.chunks(PARTS_PER_THREAD * rayon::current_num_threads()) {
             self.check_parts(parts)?;
             self.create_checkpoint().into_iter().for_each(&mut save_checkpoint);
         }
         // Only now are all key changes known, even if their file is lost.
-        self.chain_states.verify_states(
+        self.verified_state_height = self.chain_states.verify_states(
             directory,
             self.key_history.get_committee(),
-            resumed_height,
+            self.verified_state_height,
         )?;
+        self.create_checkpoint().into_iter().for_each(&mut save_checkpoint);
         self.record_gaps(watermark, last_height.max(1));
         directory.get_log_damage().map_or(Ok(()), |damage| Err(anyhow::anyhow!("{damage}")))
     }
@@ -118,28 +143,47 @@ impl<'a> Audit<'a> {
             .with_max_len(1)
             .map(|part| part.verify_blocks(history, task_count))
             .collect();
-        let blocks = results.iter().flatten().flatten();
+        let blocks = results.iter().flatten().flat_map(|(_, blocks)| blocks);
         // An invalid change is not adopted, and fails again in the order of heights.
         for change in blocks.filter_map(|block| block.key_change.as_ref()) {
             _ = self.key_history.add_change(change);
         }
         let committee = self.key_history.get_committee();
-        let verify_certificates = |(part, blocks): (&Part, Result<Vec<BlockSummary>>)| {
-            let blocks = blocks?;
+        let verify_certificates = |(part, result): (&Part, Result<(Origin, Vec<BlockSummary>)>)| {
+            let (origin, blocks) = result?;
             let find_error =
                 |own: &BlockSummary| verify_certificate(committee, &own.certificate).err();
-            (blocks.par_iter().find_map_first(find_error).map_or(Ok(blocks), Err))
+            (blocks.par_iter().find_map_first(find_error).map_or(Ok((origin, blocks)), Err))
                 .with_context(|| part.describe_file(history, SegmentFile::Share))
         };
         let results: Vec<_> = parts.par_iter().zip(results).map(verify_certificates).collect();
-        for (part, blocks) in parts.iter().zip(results) {
+        for (part, result) in parts.iter().zip(results) {
             self.recent_digests = self.recent_digests.split_off(&(part.segment.first_height - 1));
-            blocks?.iter().try_for_each(|block| self.check_block(part.origin, block))?;
+            let (origin, blocks) = result?;
+            let is_proven = blocks.last().map_or(Ok(true), |last| self.prove_block(last))?;
+            blocks.iter().try_for_each(|block| self.check_block(origin, block, is_proven))?;
         }
         Ok(())
     }
 
-    fn check_block(&mut self, origin: Origin, block: &BlockSummary) -> Result<()> {
+    /// Returns whether the last block of a part is beyond the reach of retired keys.
+    fn prove_block(&mut self, BlockSummary { certificate, .. }: &BlockSummary) -> Result<bool> {
+        let height = certificate.header.height;
+        if certificate.is_unforgeable(self.history.key_history.get_committee()) {
+            return Ok(true);
+        }
+        let Some((proven, _)) = self.history.read_verified_block(height) else {
+            self.totals.first_unproven_height.get_or_insert(height);
+            return Ok(false);
+        };
+        ensure!(
+            proven.header == certificate.header,
+            "the archive holds another block at height {height}"
+        );
+        Ok(true)
+    }
+
+    fn check_block(&mut self, origin: Origin, block: &BlockSummary, is_proven: bool) -> Result<()> {
         block.key_change.iter().try_for_each(|change| self.key_history.add_change(change))?;
         let (header, committee) = (&block.certificate.header, self.key_history.get_committee());
         let (height, digest) = (header.height, header.compute_digest(&committee.cluster_id));
@@ -153,10 +197,14 @@ impl<'a> Audit<'a> {
             "the archive holds another block at height {height}"
         );
         self.found_heights.insert_height(origin, height);
-        if block.payloads.is_complete() {
+        if is_proven && block.payloads.is_complete() {
             self.verified_heights.insert_height(origin, height);
         }
         let is_second_copy = self.counted_heights.contains(&height);
+        if !is_second_copy && height <= self.totals.last_height {
+            ensure!(height > self.resumed_height, FilledGap(height));
+            self.has_late_block = true;
+        }
         self.counted_heights.insert(height..=height);
         let totals = &mut self.totals;
         totals.payloads.add_block(&block.payloads, is_second_copy);

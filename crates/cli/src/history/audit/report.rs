@@ -29,6 +29,9 @@ pub struct AuditTotals {
     pub missing_heights: Vec<RangeInclusive<Height>>,
     /// The first pruned block that precedes the start of the audited copy, or follows its end.
     pub first_uncopied_height: Option<Height>,
+    /// The first block that ends a segment, has only retired signers, and is the parent of no proven one.
+    #[serde(default)]
+    pub first_unproven_height: Option<Height>,
     #[serde(flatten)]
     pub payloads: PayloadTotals,
 }
@@ -65,6 +68,8 @@ impl AuditTotals {
             format!(
                 "block {height} is pruned without an archive, lost or not yet stored, so the replay of decisions may have resumed only at the next stored chain state"
             )
+        } else if let Some(height) = self.first_unproven_height {
+            format!("retired keys could have forged block {height}, since no later block proves it")
         } else if let Some(version) = self.unsupported_version {
             format!(
                 "the decisions under rules version {version} were not replayed; they need a newer release"

@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
-use wulan_storage::HistoryDirectory;
 use wulan_storage::history::ReadError;
+use wulan_storage::{HistoryDirectory, verify_chain_state};
 use wulan_types::{Committee, Height, SnapshotCertificate, hash_chunk};
 
 /// A snapshot's certificate with its first chunk, which holds the learner's state.
@@ -75,11 +75,9 @@ impl ChainStates {
         let kept = (directory.read_chain_state(height))
             .with_context(|| format!("the chain state at height {height} is unreadable"))?;
         let snapshot = self.snapshots.get(&height);
-        for (certificate, chunk) in kept.iter().chain(snapshot) {
+        for state in kept.iter().chain(snapshot) {
             ensure!(
-                certificate.manifest.height == height
-                    && certificate.manifest.chunk_digests.first() == Some(&hash_chunk(chunk))
-                    && certificate.verify_signatures(committee),
+                verify_chain_state(state, height, committee),
                 "the chain state at height {height} lacks a valid certificate"
             );
         }
@@ -87,15 +85,18 @@ impl ChainStates {
     }
 
     /// Also verifies the states that the replay did not need, since a later audit may need them.
-    /// It skips those up to `resumed_height` that are no longer whole snapshots.
+    /// It skips those up to `verified_height` that are no longer whole snapshots, and returns the next
+    /// such height.
     pub fn verify_states(
         &self,
         directory: &HistoryDirectory,
         committee: &Committee,
-        resumed_height: Height,
-    ) -> Result<()> {
+        verified_height: Height,
+    ) -> Result<Height> {
         (self.heights.par_iter())
-            .filter(|&height| *height > resumed_height || self.snapshots.contains_key(height))
-            .try_for_each(|&height| self.read_state(directory, committee, height).map(drop))
+            .filter(|&height| *height > verified_height || self.snapshots.contains_key(height))
+            .try_for_each(|&height| self.read_state(directory, committee, height).map(drop))?;
+        // The replica writes a snapshot's state first, so no file below the latest is yet to appear.
+        Ok(self.heights.last().map_or(verified_height, |&height| height.max(verified_height)))
     }
 }

@@ -73,6 +73,7 @@ impl Search<'_> {
     /// Reads only the blocks that the indexes list. No certificate covers an index.
     pub fn search_indexes(&self) -> Result<Findings> {
         self.search_parts(|heights, findings| {
+            findings.missing_heights.extend(self.history.list_unproven_heights(&heights)?);
             self.references.iter().try_for_each(|reference| {
                 let key = IndexKey::Reference(self.bank, reference.clone());
                 self.search_key(&key, heights.clone(), findings)

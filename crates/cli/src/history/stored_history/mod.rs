@@ -1,6 +1,7 @@
 //! Opens a member's data directory and archive for the offline commands. They need no key, and work
 //! beside running processes.
 
+mod ancestry;
 mod archives;
 mod fallback_reader;
 
@@ -9,8 +10,9 @@ use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use clap::Args;
+use rangemap::RangeInclusiveSet;
 use wulan_archive::ArchiveIdentity;
-use wulan_migration::open_legacy_history;
+use wulan_migration::{is_upgrade_pending, open_legacy_history};
 use wulan_node::{Home, NodeConfig, has_archive};
 use wulan_storage::history::HistoryReader;
 use wulan_storage::{HistoryDirectory, StorageError};
@@ -38,10 +40,12 @@ impl SourceArguments {
 
     /// Returns the home if it has a member's current key, and so is no copy from another party.
     pub fn open_own_home(&self) -> Option<Home> {
-        Home::open(&self.home.home_directory).ok().filter(|home| {
-            home.key_history.get_committee().keys.contains(&home.secrets.derive_public_keys().0)
-        })
+        Home::open(&self.home.home_directory).ok().filter(has_current_key)
     }
+}
+
+fn has_current_key(home: &Home) -> bool {
+    home.key_history.get_committee().keys.contains(&home.secrets.derive_public_keys().0)
 }
 
 pub struct StoredHistory {
@@ -57,6 +61,7 @@ pub struct StoredHistory {
     pub is_archive_copy: bool,
     /// Whether the home is that of a node outside the committee, which need not store shares.
     pub is_observer: bool,
+    proof_results: ancestry::ProofResults,
 }
 
 fn is_same_location(first: &str, second: &str) -> bool {
@@ -72,7 +77,11 @@ fn open_data_directory(
 ) -> Result<(HistoryDirectory, Option<ReplicaId>)> {
     // Blocks move from the old files to segments, so the old ones are opened first.
     let (directory, member) = match (open_legacy_history(path)?, HistoryDirectory::open(path)) {
-        (Some(legacy), Err(StorageError::UnsupportedVersion { .. })) => {
+        // A killed upgrade may have moved the old manifest, and not written the new one.
+        (Some(legacy), Err(error))
+            if matches!(error, StorageError::UnsupportedVersion { .. })
+                || is_upgrade_pending(path) =>
+        {
             // In format 1 every member has each batch whole, so any member's shares are the same.
             let (stored_id, member) = (legacy.get_cluster_id(), legacy.get_member());
             (
@@ -129,8 +138,19 @@ impl StoredHistory {
             reader = join_readers(reader, archive_reader);
         }
         let is_archive_copy = copy.is_some();
-        let is_observer = Home::open(home_directory)
-            .is_ok_and(|home| key_history.get_committee().find_node(home.node_id).is_none());
+        let home = Home::open(home_directory).ok();
+        let is_observer = (home.as_ref())
+            .is_some_and(|home| key_history.get_committee().find_node(home.node_id).is_none());
+        let mut proven_heights = RangeInclusiveSet::new();
+        // The own replica and the own archive process have checked these.
+        if home.as_ref().is_some_and(has_current_key) && !is_archive_copy {
+            let archived = archives.current.iter().flat_map(|own| own.store.list_proven_heights());
+            proven_heights.extend(archived.flatten());
+            proven_heights.extend(Some(directory.get_heights()).filter(|run| !run.is_empty()));
+            let gaps = directory.list_gaps().missing.into_iter();
+            gaps.for_each(|run| proven_heights.remove(run));
+        }
+        let proof_results = proven_heights.into_iter().map(|run| (run, true));
         Ok(Self {
             genesis,
             config,
@@ -140,6 +160,7 @@ impl StoredHistory {
             reader,
             is_archive_copy,
             is_observer,
+            proof_results: ancestry::ProofResults::new(proof_results.collect()),
         })
     }
 
@@ -147,11 +168,13 @@ impl StoredHistory {
         *self.directory.get_heights().end()
     }
 
-    /// Returns `None` if the block is unreadable, or lacks a valid certificate for `height`.
+    /// Returns `None` if the block is unreadable, lacks a valid certificate for `height`, or may be
+    /// a forgery with retired keys.
     pub fn read_verified_block(&self, height: Height) -> Option<(Arc<Block>, BlockCertificate)> {
         self.reader.read_block(height).ok().filter(|(block, certificate)| {
             block.header.height == height
                 && verify_block(self.key_history.get_committee(), block, certificate).is_ok()
+                && self.is_proven(certificate)
         })
     }
 }

@@ -143,10 +143,14 @@ impl HistoryState {
         heights
     }
 
+    /// Returns whether `member` has ever attested.
+    pub fn has_archive(&self, member: ReplicaId) -> bool {
+        self.members.get(usize::from(member)).is_some_and(|own| own.has_archive)
+    }
+
     /// Returns the pruned heights that the archive of `member` has to store.
     pub fn list_archive_only_heights(&self, member: ReplicaId) -> RangeInclusiveSet<Height> {
-        let has_archive = self.members.get(usize::from(member)).is_some_and(|own| own.has_archive);
-        let ranges = self.archived_ranges.iter().filter(|_| has_archive);
+        let ranges = self.archived_ranges.iter().filter(|_| self.has_archive(member));
         let mut heights: RangeInclusiveSet<_> = ranges.map(HeightRange::get_heights).collect();
         self.excluded_ranges.iter().for_each(|range| heights.remove(range.get_heights()));
         heights

@@ -17,7 +17,9 @@ use crate::error::create_data_error;
 use crate::file_system::allow_missing;
 use crate::history::error::{ReadError, is_transient_error};
 use crate::history::reader::HistoryReader;
-use crate::history::stored_block::{BatchLabel, StoredBlock, VerificationDepth, has_requests};
+use crate::history::stored_block::{
+    BatchLabel, StoredBlock, VerificationDepth, has_legacy_absence, has_requests,
+};
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct SegmentReport {
@@ -229,6 +231,7 @@ impl SegmentVerifier {
         let has_id =
             height < description.last_height || summary == (description.last_time, description.id);
         require_match(has_id, "the segment id", height)?;
+        require_match(!has_legacy_absence(&block), "the kind of the absent decision", height)?;
         require_match(block.verify_contents(), "a digest in the header", height).map(|()| block)
     }
 

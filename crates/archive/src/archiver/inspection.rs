@@ -1,0 +1,171 @@
+//! Reads segments back. Only a read from the location makes a height count as archived, and the
+//! identity is checked after each.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Instant;
+
+use anyhow::Result;
+use wulan_storage::history::{
+    ReadError, Segment, SegmentFile, SegmentReader, SegmentReport, SegmentSource, StoredBlock,
+    VerificationDepth, verify_segment_with,
+};
+use wulan_types::{CertifiedChange, Digest, Height};
+
+use super::Archiver;
+use super::watched_source::WatchedSource;
+use crate::SegmentCatalog;
+use crate::assembly::{Assembler, RemittanceCollector};
+use crate::remote::Service;
+use crate::store::{Completeness, SEGMENT_FILES};
+
+pub(super) struct Inspection {
+    /// `None` if blocks or shares are lost, or if the blocks are not proven.
+    pub completeness: Option<Completeness>,
+    /// Includes the absent and the unreadable ones.
+    pub damaged_files: BTreeSet<SegmentFile>,
+    pub unreadable_files: BTreeSet<SegmentFile>,
+}
+
+/// What the files of a segment show without the other segments.
+struct Verification {
+    report: SegmentReport,
+    has_remittances: bool,
+    /// Whether the last block has a certificate that no holder of retired keys can make.
+    has_unforgeable_end: bool,
+    unreadable_files: BTreeSet<SegmentFile>,
+}
+
+/// Returns whether proofs of inconsistency account for all that `incomplete_blocks` lack.
+fn has_remittances(
+    reader: &SegmentReader,
+    incomplete_blocks: Vec<(Height, RemittanceCollector)>,
+) -> Result<bool, ReadError> {
+    reader.read_description(SegmentFile::Remittances)?;
+    for (height, mut remittances) in incomplete_blocks {
+        remittances.add_remittances(reader.read_remittances(height)?);
+        if remittances.count_missing_requests() > 0 {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}
+
+impl Archiver {
+    pub(super) fn open_segment(
+        &self,
+        source: Arc<dyn SegmentSource>,
+        segment: Segment,
+    ) -> SegmentReader {
+        SegmentReader::new(source, self.member.get_identity().cluster_id, segment).with_read_ahead()
+    }
+
+    fn verify_files(&self, segment: Segment) -> Result<Verification> {
+        let identity = self.member.get_identity();
+        let history = self.merge_key_history(&self.member.read_key_history()?)?;
+        let (mut changes, mut incomplete_blocks) = (Vec::new(), Vec::new());
+        let (committee, mut has_unforgeable_end) = (history.get_committee(), false);
+        let mut visit_block = |stored: &StoredBlock| {
+            changes.extend(CertifiedChange::from_block(&stored.block, &stored.certificate));
+            let remittances = RemittanceCollector::from_stored_block(stored, identity.bank);
+            if remittances.count_missing_requests() > 0 {
+                incomplete_blocks.push((stored.get_height(), remittances));
+            }
+            has_unforgeable_end = stored.get_height() == segment.last_height
+                && stored.certificate.is_unforgeable(committee);
+        };
+        let source = WatchedSource::new(self.store.open_source(segment));
+        let (cluster_id, depth) = (identity.cluster_id, VerificationDepth::Signatures(committee));
+        let mut report =
+            verify_segment_with(source.clone(), cluster_id, segment, depth, &mut visit_block)?;
+        // The certificates after a key change that was unknown have failed.
+        if let Some(extension) = history.create_extension(&changes) {
+            self.adopt_archived_changes(&extension)?;
+            return self.verify_files(segment);
+        }
+        if let Some(member) = report.member.filter(|&id| id != self.member.get_replica_id()) {
+            report.damaged_files.insert(SegmentFile::Share, format!("it is member {member}'s"));
+        }
+        let reader = self.open_segment(source.clone(), segment);
+        let has_remittances = has_remittances(&reader, incomplete_blocks).unwrap_or_else(|error| {
+            report.damaged_files.entry(SegmentFile::Remittances).or_insert(error.to_string());
+            false
+        });
+        let mut unreadable_files = source.list_unreadable_files();
+        unreadable_files.retain(|file| report.damaged_files.contains_key(file));
+        Ok(Verification { report, has_remittances, has_unforgeable_end, unreadable_files })
+    }
+
+    /// Returns the proven digest of the segment's last header, if a source proves one.
+    pub(super) fn prove_segment_id(
+        &self,
+        assembler: &mut Assembler,
+        segment: Segment,
+    ) -> Result<Option<Digest>> {
+        self.update_assembler(assembler)?;
+        Ok(assembler.prove_digest(segment.last_height..=segment.last_height))
+    }
+
+    /// Reads and verifies all files of `segment`, and records the result.
+    pub(super) fn inspect_segment(
+        &self,
+        assembler: &mut Assembler,
+        segment: Segment,
+    ) -> Result<Inspection> {
+        let (heights, mut verification) = (segment.get_heights(), self.verify_files(segment)?);
+        // One failed read withdraws no attestation.
+        if !verification.unreadable_files.is_empty() {
+            self.confirm_identity()?;
+            verification = self.verify_files(segment)?;
+        }
+        let Verification { mut report, has_remittances, has_unforgeable_end, unreadable_files } =
+            verification;
+        let id = report.description.map(|description| description.id);
+        let is_current = segment.last_height > self.state.lock().last_change_height;
+        let proven_id = match has_unforgeable_end || is_current || id.is_none() {
+            true => id,
+            false => self.prove_segment_id(assembler, segment)?,
+        };
+        let is_forged = proven_id.is_some() && proven_id != id;
+        if is_forged {
+            let cause = "its last header is not an ancestor of the later blocks";
+            report.damaged_files.extend(SEGMENT_FILES.map(|file| (file, cause.into())));
+        }
+        let is_damaged = |file| report.damaged_files.contains_key(&file);
+        let is_lost = proven_id.is_none() || SegmentFile::REQUIRED.into_iter().any(is_damaged);
+        let completeness = (!is_lost).then(|| {
+            if !report.missing_shares.is_empty() {
+                Completeness::Blocks
+            } else if !has_remittances || is_damaged(SegmentFile::Remittances) {
+                Completeness::Share
+            } else {
+                Completeness::Remittances
+            }
+        });
+        self.confirm_identity()?;
+        if !report.damaged_files.is_empty() {
+            tracing::warn!(?heights, files = ?report.damaged_files, "an archived segment is damaged");
+        } else if is_lost {
+            tracing::warn!(?heights, "only retired keys vouch for an archived segment");
+        }
+        self.record_inspection(segment, completeness);
+        let mut state = self.state.lock();
+        if is_forged {
+            state.inventory.proven_heights.remove(heights);
+        } else if !is_lost {
+            state.inventory.proven_heights.insert(heights);
+        }
+        match unreadable_files.is_empty() {
+            true => _ = state.unreadable_since.remove(&segment),
+            false => _ = state.unreadable_since.entry(segment).or_insert_with(Instant::now),
+        }
+        let damaged_files = report.damaged_files.into_keys().collect();
+        Ok(Inspection { completeness, damaged_files, unreadable_files })
+    }
+
+    pub(super) fn record_inspection(&self, segment: Segment, completeness: Option<Completeness>) {
+        let mut known = self.store.known_segments.lock();
+        let verified = known.record_inspection(segment, completeness);
+        self.state.lock().record_heights(segment.get_heights(), verified);
+    }
+}

@@ -1,0 +1,220 @@
+//! Blocks whose signers have all replaced their keys, so that a holder of those can forge them.
+
+use std::fs;
+use std::sync::Arc;
+
+use wulan_storage::history::{HistoryReader, ReadError, SegmentFile};
+use wulan_types::testing::create_header;
+use wulan_types::{
+    BankId, BlockCertificate, BlockCommitments, BlockDecision, BlockHeader, BlockRows,
+    CertifiedChange, Digest, Height, KeyChange, KeyHistory, MemberChange, MerkleTree, Outcome,
+    Rejection, Signable, compute_summary_digest,
+};
+
+use super::harness::*;
+use crate::{CheckDepth, Heights, Member};
+
+impl Chain {
+    fn certify_header(&self, header: BlockHeader) -> BlockCertificate {
+        let sign = |id| (id, self.cluster.create_keyring(id).sign_value(header.clone()).signature);
+        BlockCertificate { signatures: (0..2).map(sign).collect(), header }
+    }
+
+    fn get_header(&self, height: Height) -> &BlockHeader {
+        &self.blocks[height as usize - 1][0].block.header
+    }
+
+    fn compute_digest(&self, height: Height) -> Digest {
+        let cluster_id = self.cluster.committee.cluster_id;
+        if height == 0 { cluster_id } else { self.get_header(height).compute_digest(&cluster_id) }
+    }
+
+    /// Changes the blocks of `heights`, and links and certifies them again.
+    fn rewrite_blocks(
+        mut self,
+        heights: Heights,
+        mut change: impl FnMut(&mut wulan_types::Block),
+    ) -> Self {
+        for height in heights {
+            let mut block = (*self.blocks[height as usize - 1][0].block).clone();
+            block.header.parent = self.compute_digest(height - 1);
+            change(&mut block);
+            block.header.entries_root = MerkleTree::new(&block.entries).get_root();
+            block.header.summary_digest =
+                compute_summary_digest(&block.batches, &[], block.commitments.as_ref());
+            let (certificate, block) = (self.certify_header(block.header.clone()), Arc::new(block));
+            for copy in &mut self.blocks[height as usize - 1] {
+                (copy.block, copy.certificate) = (block.clone(), certificate.clone());
+            }
+        }
+        self
+    }
+
+    fn forge_blocks(&self, heights: Heights) -> Self {
+        let outcome = Outcome::Rejected(Rejection::InsufficientFunds);
+        self.clone().rewrite_blocks(heights, |block| block.entries[0].outcome = outcome)
+    }
+
+    fn add_commitments(self) -> Self {
+        let mut commitments = BlockCommitments { oldest_height: 1, ..Default::default() };
+        self.rewrite_blocks(ALL_HEIGHTS, |block| {
+            let rows = BlockRows::new(&block.entries, &MerkleTree::new(&block.entries), 4);
+            let BlockHeader { height, ledger_time, parent, .. } = block.header;
+            commitments.add_block(height, ledger_time, parent, &rows);
+            block.commitments = Some(commitments.clone());
+        })
+    }
+
+    /// The block after the last one replaces the keys of both signers.
+    fn retire_signers(&self) -> KeyHistory {
+        let (mut history, last_height) = (self.create_key_history(), *ALL_HEIGHTS.end());
+        let replace_key = |id: u16| {
+            let mut identity = history.get_identities()[usize::from(id)].clone();
+            identity.signing_key = self.cluster.create_signer("signing", id, 1).get_public_key();
+            MemberChange::Update { bank: BankId(id), identity, lane_position: 0 }
+        };
+        let change = KeyChange {
+            number: 1,
+            closed_day_count: 0,
+            members: (0..2).map(replace_key).collect(),
+        };
+        let certificate = self.certify_header(BlockHeader {
+            parent: self.compute_digest(last_height),
+            ends_epoch: true,
+            decision_digest: Some(change.compute_decision_digest(&Digest::default())),
+            ..create_header(last_height + 1, &[])
+        });
+        history
+            .add_change(&CertifiedChange { change, record_digest: Digest::default(), certificate })
+            .unwrap();
+        history
+    }
+}
+
+impl TestArchive {
+    fn learn_keys(&mut self, history: KeyHistory) {
+        *self.member.key_history.lock() = history;
+        self.restart_process();
+    }
+
+    /// Saves the inventory as release 0.5.0 does.
+    fn remove_proofs(&self) {
+        self.archiver.state.lock().inventory.proven_heights.clear();
+        self.archiver.watch_location().unwrap();
+    }
+
+    fn list_real_heights(&self, chain: &Chain) -> Vec<Height> {
+        let reader = self.create_reader();
+        let is_real = |&height: &Height| {
+            let block = reader.read_block_only(height).ok();
+            block.inspect(|own| assert_eq!(own.header, *chain.get_header(height))).is_some()
+        };
+        ALL_HEIGHTS.filter(is_real).collect()
+    }
+}
+
+#[test]
+fn restore_takes_only_the_ancestors_of_an_unforgeable_header() {
+    let chain = Chain::new(4);
+    let peers = [1, 2].map(|id| chain.create_full_archive(id));
+    for forged_heights in [1..=3, 2..=3, 5..=5, 4..=9, 9..=9] {
+        let (mut archive, liar) =
+            (chain.create_pruned_member(PAYEE), chain.create_pruned_member(3));
+        let last_height = *forged_heights.end();
+        let forged = chain.forge_blocks(forged_heights.clone());
+        for heights in
+            [1..=last_height, last_height + 1..=9].into_iter().filter(|own| !own.is_empty())
+        {
+            liar.store_segment(heights.clone(), forged.seal_segment(3, heights));
+        }
+        archive.learn_keys(chain.retire_signers());
+        archive.add_peer(&liar);
+        archive.run_check(CheckDepth::Names);
+        assert!(archive.list_real_heights(&chain).into_iter().eq(last_height + 1..=9));
+        peers.iter().for_each(|peer| archive.add_peer(peer));
+        archive.run_check(CheckDepth::Names);
+        archive.assert_complete();
+        assert!(
+            archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS),
+            "{forged_heights:?}"
+        );
+    }
+}
+
+fn create_deceived_archive(chain: &Chain) -> TestArchive {
+    let mut archive = chain.create_full_archive(PAYEE);
+    let forged = chain.forge_blocks(5..=6);
+    archive.delete_segment(4..=6);
+    archive.store_segment(4..=6, forged.seal_segment(PAYEE, 4..=6));
+    archive.run_check(CheckDepth::Contents);
+    archive.assert_complete();
+    archive.remove_proofs();
+    archive.learn_keys(chain.retire_signers());
+    archive
+}
+
+#[test]
+fn forged_segment_of_an_earlier_release_is_neither_served_nor_attested() {
+    let chain = Chain::new(4);
+    let archive = create_deceived_archive(&chain);
+    assert_eq!(archive.get_status().archived_heights, []);
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [7..=9]);
+    let reader = archive.start_process();
+    assert!(matches!(reader.read_block(5), Err(ReadError::Damaged { .. })));
+    assert!(reader.read_block(7).is_ok());
+}
+
+#[test]
+fn forged_segment_of_an_earlier_release_is_replaced() {
+    let chain = Chain::new(4);
+    let (archive, peer) = (create_deceived_archive(&chain), chain.create_full_archive(2));
+    archive.add_peer(&peer);
+    for _ in 0..2 {
+        archive.run_check(CheckDepth::Names);
+    }
+    archive.assert_complete();
+    assert!(archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS));
+}
+
+#[test]
+fn peaks_prove_blocks_below_a_gap() {
+    let chain = Chain::new(4).add_commitments();
+    let (mut archive, peer) =
+        (chain.create_pruned_member(PAYEE), chain.create_pruned_member(PAYER));
+    for heights in [1..=4, 7..=9] {
+        peer.store_segment(heights.clone(), chain.seal_segment(PAYER, heights));
+    }
+    archive.learn_keys(chain.retire_signers());
+    archive.add_peer(&peer);
+    archive.run_check(CheckDepth::Names);
+    assert_eq!(archive.list_real_heights(&chain), [1, 2, 3, 7, 8, 9]);
+}
+
+#[test]
+fn proven_segment_outlasts_a_gap_and_a_key_change() {
+    let chain = Chain::new(4);
+    let [mut archive, peer] = [PAYEE, 2].map(|id| chain.create_full_archive(id));
+    archive.archiver.watch_location().unwrap();
+    [&archive, &peer].into_iter().for_each(|own| own.delete_segment(4..=6));
+    archive.learn_keys(chain.retire_signers());
+    archive.add_peer(&peer);
+    flip_byte(&archive.get_path(1..=3, SegmentFile::Blocks), 0);
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
+}
+
+#[test]
+fn legacy_variant_of_an_absent_decision_is_not_copied() {
+    let chain = Chain::new(4).add_commitments();
+    let [archive, expected, peer] = [PAYEE, PAYEE, PAYER].map(|id| chain.create_full_archive(id));
+    let altered = chain.clone().rewrite_blocks(ALL_HEIGHTS, |block| {
+        block.decision = BlockDecision::Version1Absent;
+    });
+    *archive.member.history.lock() =
+        altered.create_empty_archive(PAYEE).member.open_history().unwrap();
+    archive.delete_segment(4..=6);
+    archive.add_peer(&peer);
+    archive.run_check(CheckDepth::Contents);
+    let [found, expected] =
+        [archive, expected].map(|own| fs::read(own.get_path(4..=6, SegmentFile::Blocks)).unwrap());
+    assert!(found == expected);
+}

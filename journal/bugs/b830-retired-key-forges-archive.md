@@ -1,0 +1,21 @@
+# B830: a retired key put a forged block into a correct archive
+
+**Found by** a model that tested recovery from faulty sources and had not written it.
+
+**Symptom.** One faulty member with one retired key changed a pruned payment in its own archive. A correct member restored that segment, and its replica then signed that the payment had never executed.
+
+**Cause.** The archive, its scrub and `find-payment` accepted any f + 1 signatures of the block's own committee. Only the replica's fill had the rule for retired keys.
+
+**Fix.** A block needs an *anchor*: f + 1 current signers, a key change, or a block of the data directory. An anchor proves its ancestors by parent digests, and across a gap by its peaks.
+The assembly ascends, so at a block without one it searches upwards for an anchor, and descends through the own archive's tables or the peers' blocks.
+
+The inventory records the proven heights. Those of 0.5.0 up to the last key change are neither attested nor served to the replica until their footers are checked; a refuted segment is replaced.
+The same check follows when only a restore has shown a key change. The offline commands follow the children of such a block, and `find-payment` does not trust the index of an unproven segment.
+
+**Rejected.** Accepting what f + 1 archives serve, since one liar and one deceived archive are f + 1. Requiring current signers of each block, which would make old history unrestorable.
+
+**Cost.** A restore reads a `.blocks` file up to three times if no anchor is near. The first start reads about six ranges of each segment before the last key change.
+A real segment without a record of proof, with retired signers at its end and a gap above it, cannot be told from a forgery. It stays stored, but is `missing`.
+The inventory has a new field, which 0.5.0 ignores.
+
+**Tests.** `retired_keys::*` in the archive's tests.

@@ -1,0 +1,74 @@
+"""What the statuses say about an archive, a damaged file and a marker must be true."""
+
+import shutil
+import signal
+
+from .cluster import Cluster
+
+
+def test_archive_with_a_gap_is_not_complete(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        height = cluster.pay_transfers(2, 3, 1, 1_000)
+        for _ in range(5):
+            cluster.wait_for_snapshot(0)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        for path in cluster.list_segment_files(0, "data", height).values():
+            path.unlink()
+        cluster.start_archives([0])
+        cluster.wait_until(
+            "a later segment is archived",
+            lambda: any(
+                run["start"] > height for run in cluster.get_archive_status(0)["archived_heights"]
+            ),
+        )
+        cluster.expect_exit(5, 0, "archive", "status")
+
+
+def test_outage_of_an_attesting_archive_lowers_the_margin_before_any_pruning(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([3])
+        cluster.pay_until(
+            "it attests", lambda: cluster.get_status(0)["members"][3]["archived_height"]
+        )
+        cluster.stop_archives([3])
+        cluster.wait_until(
+            "it counts as a fault",
+            lambda: cluster.get_status(0)["member_health"][3] == "missing_history",
+        )
+        cluster.start_archives([3])
+        cluster.wait_for_full_margin()
+
+
+def test_cluster_continues_from_old_copies_once_the_markers_are_deleted(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        homes = [cluster.get_home(member) for member in cluster.members]
+        for member, home in enumerate(homes):
+            cluster.write_config(member, storage={"marker_file": str(home / "marker")})
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(0, 1, 1, 100)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        for home in homes:
+            shutil.copytree(home / "data", home / "copy")
+        cluster.start_replicas(cluster.members)
+        for _ in range(2):
+            cluster.wait_for_snapshot(0)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        for home in homes:
+            shutil.rmtree(home / "data")
+            (home / "copy").rename(home / "data")
+        for _ in range(2):
+            cluster.spawn_replicas(cluster.members)
+            cluster.wait_until(
+                "all are rejoining",
+                lambda: all(
+                    cluster.get_status(own).get("standing") == "rejoining"
+                    for own in cluster.members
+                ),
+            )
+            cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        for home in homes:
+            (home / "marker").unlink()
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(0, 1, 1, 100)
