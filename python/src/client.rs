@@ -327,7 +327,12 @@ impl Terminal {
     }
 
     fn sign_json(&self, operation_json: &str) -> PyResult<Request> {
-        self.sign_operation(serde_json::from_str(operation_json).map_err(create_value_error)?, &[])
+        let operation = serde_json::from_str(operation_json).map_err(create_value_error)?;
+        // Decoding also accepts the ambiguous references that the ledger may hold.
+        if let Operation::Funding(order) = &operation {
+            parse_text::<wulan_types::Reference>(order.reference.as_str())?;
+        }
+        self.sign_operation(operation, &[])
     }
 
     fn sign_recall(
@@ -350,17 +355,21 @@ impl Terminal {
         &self,
         python: Python<'_>,
         answers: Vec<((u64, u32), Option<String>)>,
-    ) -> PyResult<Vec<RawResult>> {
+    ) -> PyResult<Vec<(String, RawResult)>> {
         let answers = answers.into_iter().map(|((height, index), reason)| {
             let decline_reason = reason.as_deref().map(parse_text).transpose()?;
             Ok(ReservationAnswer { reservation: EntryPosition { height, index }, decline_reason })
         });
         let answers: Vec<_> = answers.collect::<PyResult<_>>()?;
         let receipts = self.run_read(python, self.client.answer_reservations(&answers))?;
-        Ok(receipts
-            .into_iter()
-            .map(|own| convert_settlement(Settlement::Saved(own.into())))
-            .collect())
+        let convert_receipt = |receipt: wulan_types::Receipt| {
+            let id = receipt.proof.entry.id.to_string();
+            match receipt.get_reservation_position() {
+                Some(_) => (id, ("unknown", Some(RESERVED_CODE.into()), None)),
+                None => (id, convert_settlement(Settlement::Saved(receipt.into()))),
+            }
+        };
+        Ok(receipts.into_iter().map(convert_receipt).collect())
     }
 
     fn read_liquidity(&self, python: Python<'_>, scope: RawScope) -> PyResult<(String, Receipt)> {

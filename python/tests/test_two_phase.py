@@ -76,6 +76,34 @@ def test_both_banks_get_the_result_of_each_answer(network):
     assert (release.code, decline[release.reservation]) == ("declined", release.decline_reason)
 
 
+def test_an_answer_does_not_wait_for_the_payee_of_an_own_debit(network):
+    admin, payer, payee = (
+        create_admin(network, 3),
+        network.create_client(3),
+        network.create_client(1),
+    )
+    admin.submit_request(admin.sign_acceptance_rule(range(13, 14), timeout_s=300))
+    with ThreadPoolExecutor() as pool:
+        for client, accounts in [(payer, ("3-13", "1-13")), (payee, ("1-13", "3-13"))]:
+            pool.submit(client.submit_request, client.sign_transfer(*accounts, 5, reference="D1"))
+        credit, debit = (collect_reservations(payee, own, 1)[0] for own in ("1-13", "3-13"))
+        results = payee.answer_reservations(accept=[credit.position, debit.position])
+        assert results[credit.position].status == wulan.Status.SETTLED
+        assert results[debit.position] == wulan.Result(
+            debit.request_id, wulan.Status.UNKNOWN, "reserved", None
+        )
+        position, key_path = "{}:{}".format(*debit.position), network.directory / "bank-1/admin.key"
+        network.run_command("accept", position, key_path=key_path, exit_code=4)
+        payer.answer_reservations(decline={debit.position: "AC04"})
+    assert network.read_credit("1-13") == 5
+
+
+def test_a_funding_order_refuses_a_reference_that_looks_like_another(network):
+    for reference in ["\ufeffT1", "T\u00a01", "e\u0301"]:
+        with pytest.raises(ValueError, match="looks the same"):
+            network.create_client().sign_funding("0-1", 5, reference=reference)
+
+
 def test_a_payment_file_waits_for_the_payee(network, tmp_path):
     path, payee = tmp_path / "list.csv", network.create_client(1)
     write_list(path, "suppliers", "from,to,amount,reference\n0-11,1-11,1,F1\n0-11,1-11,2,F2\n")

@@ -196,6 +196,7 @@ class Client:
 
         `decline` maps positions to ISO 20022 reasons such as "AC04". A payment that had ended
         before keeps its result, so the call can be repeated after RefusedError or TimeoutError.
+        An open reservation of this bank's own debit is unchanged, and "unknown" with "reserved".
         """
         answers: dict[tuple[int, int], str | None] = dict.fromkeys(accept)
         for position, reason in (decline or {}).items():
@@ -206,8 +207,10 @@ class Client:
             answers[position] = reason
         results = self._terminal.answer_reservations(list(answers.items()))
         return {
-            position: Result(receipt.request_id, Status(status), code, receipt)
-            for position, (status, code, receipt) in zip(answers, results, strict=True)
+            position: Result(request_id, Status(status), code, receipt)
+            for position, (request_id, (status, code, receipt)) in zip(
+                answers, results, strict=True
+            )
         }
 
     def read_liquidity(self, account_or_bank: str | int) -> Liquidity:

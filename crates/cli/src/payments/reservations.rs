@@ -5,7 +5,7 @@ use clap::Args;
 use wulan_client::ClientError;
 use wulan_types::{
     AcceptanceRule, AccountId, BankId, DEFAULT_ACCEPTANCE_TIMEOUT, EntryPosition,
-    MAX_ACCEPTANCE_TIMEOUT, Outcome, Refusal, ReservationAnswer, ReturnReason, SECOND,
+    MAX_ACCEPTANCE_TIMEOUT, Outcome, Receipt, Refusal, ReservationAnswer, ReturnReason, SECOND,
 };
 
 use crate::output::{Exit, Printer};
@@ -64,8 +64,12 @@ pub async fn run_answer(
     submission.check_receipt_path()?;
     let terminal = submission.terminal.create_terminal(None)?;
     let answers = [ReservationAnswer { reservation, decline_reason }];
-    let mut receipt = match terminal.client.answer_reservations(&answers).await {
-        Ok(mut receipts) => receipts.remove(0),
+    let result = terminal.client.answer_reservations(&answers).await.and_then(|mut receipts| {
+        let is_final = |receipt: &Receipt| receipt.get_reservation_position().is_none();
+        receipts.pop().filter(is_final).ok_or(ClientError::Refused(Refusal::NotAuthorized))
+    });
+    let mut receipt = match result {
+        Ok(receipt) => receipt,
         Err(error) => {
             let advice = match error {
                 ClientError::Refused(Refusal::NotAuthorized) => {

@@ -3,13 +3,18 @@
 mod watch_queue;
 mod watcher;
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::pin::pin;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
-use tokio::time::{Instant, timeout};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout, timeout_at};
 use wulan_types::{
     BlockResolutions, EntryPosition, MAX_ACCEPTANCE_TIMEOUT, MAX_ANSWERS, Operation, Outcome,
-    QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer, Threshold,
+    QueryAnswer, QueryKind, Receipt, Refusal, Rejection, ReservationAnswer, StatusSubject,
+    Threshold,
 };
 
 pub(crate) use self::watch_queue::WatchQueue;
@@ -19,6 +24,8 @@ use crate::{Client, ClientError, Settlement};
 
 /// How long after a reservation's deadline its resolution is awaited by default.
 const DEADLINE_MARGIN: Duration = Duration::from_secs(15);
+/// An answer's block ends each credit, so a reservation without a result after this time may be a debit.
+const DEBIT_CHECK_DELAY: Duration = Duration::from_millis(200);
 
 fn list_resolutions(answer: QueryAnswer) -> impl Iterator<Item = Receipt> {
     let blocks = if let QueryAnswer::Resolutions(blocks) = answer { blocks } else { Vec::new() };
@@ -28,12 +35,69 @@ fn list_resolutions(answer: QueryAnswer) -> impl Iterator<Item = Receipt> {
 impl Client {
     /// Accepts or declines reserved credits, and returns the final receipt of each in the same
     /// order. One that had ended before keeps that result, so repeating the call is safe.
+    ///
+    /// A feed also has the reservations of this bank's debits. Only their payees can end those, so the
+    /// result of an open one is the receipt of the reservation itself.
     pub async fn answer_reservations(
         &self,
         answers: &[ReservationAnswer],
     ) -> Result<Vec<Receipt>, ClientError> {
         self.send_answers(answers).await?;
-        try_join_all(answers.iter().map(|own| self.wait_for_resolution(own.reservation))).await
+        let positions = BTreeSet::from_iter(answers.iter().map(|own| own.reservation));
+        let mut resolutions = FuturesUnordered::new();
+        for &position in &positions {
+            resolutions.push(self.wait_for_resolution(position).map(move |own| (position, own)));
+        }
+        let (mut receipts, deadline) = (BTreeMap::new(), Instant::now() + DEBIT_CHECK_DELAY);
+        while let Ok(Some((position, result))) = timeout_at(deadline, resolutions.next()).await {
+            receipts.insert(position, result?);
+        }
+        let open =
+            Vec::from_iter(positions.iter().copied().filter(|own| !receipts.contains_key(own)));
+        let mut debits = pin!(self.fetch_own_debits(open).fuse());
+        while receipts.len() < positions.len() {
+            tokio::select! {
+                Some((position, result)) = resolutions.next() => drop(receipts.insert(position, result?)),
+                // After a failure, the call waits for the payees.
+                result = &mut debits => {
+                    for (position, receipt) in result.unwrap_or_default() {
+                        receipts.entry(position).or_insert(receipt);
+                    }
+                }
+            }
+        }
+        Ok(answers.iter().map(|own| receipts[&own.reservation].clone()).collect())
+    }
+
+    /// Returns the receipts of the reservations at `positions` that debit this bank.
+    async fn fetch_own_debits(
+        &self,
+        positions: Vec<EntryPosition>,
+    ) -> Result<BTreeMap<EntryPosition, Receipt>, ClientError> {
+        let get_payer_bank =
+            |receipt: &Receipt| Some(receipt.proof.entry.operation.get_payer()?.bank);
+        let mut receipts = self.fetch_stored_receipts(positions).await?;
+        receipts.retain(|_, receipt| receipt.get_reservation_position().is_some());
+        let mut subjects = BTreeMap::new();
+        for receipt in receipts.values() {
+            let subject = StatusSubject::from_operation(&receipt.proof.entry.operation);
+            subjects.extend(get_payer_bank(receipt).zip(subject));
+        }
+        // A client does not know its bank, but only the payer's bank may ask for a payment's status.
+        let mut checks = FuturesUnordered::new();
+        for (bank, subject) in subjects {
+            checks.push(
+                self.read_payment_statuses([subject].into_iter(), 0)
+                    .map(move |own| own.map(|_| bank)),
+            );
+        }
+        while let Some(result) = checks.next().await {
+            if let Ok(bank) = result {
+                receipts.retain(|_, receipt| get_payer_bank(receipt) == Some(bank));
+                return Ok(receipts);
+            }
+        }
+        Ok(BTreeMap::new())
     }
 
     /// Like [`Self::answer_reservations`], for a caller that reads the results from its feed.
