@@ -47,6 +47,30 @@ pub mod optional {
     }
 }
 
+/// A time that a payer chooses, as a number unless such a parser would round it.
+pub mod time {
+    use serde::Serializer;
+
+    pub use super::deserialize;
+
+    pub fn serialize<S: Serializer>(value: &u64, serializer: S) -> Result<S::Ok, S::Error> {
+        match *value < 1 << f64::MANTISSA_DIGITS {
+            true => serializer.serialize_u64(*value),
+            false => serializer.collect_str(value),
+        }
+    }
+
+    pub fn serialize_optional<S: Serializer>(
+        value: &Option<u64>,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        match value {
+            Some(value) => serialize(value, serializer),
+            None => serializer.serialize_none(),
+        }
+    }
+}
+
 /// Any value as its text form, such as an `i128` as a decimal string.
 pub mod text {
     use std::fmt::Display;

@@ -30,7 +30,7 @@ pub enum PaymentDate {
     /// A day in the ledger's time zone. The standard lifetime counts from its end.
     Day(Date),
     /// The time at which the payer's bank accepted an instant payment.
-    AcceptedAt(Micros),
+    AcceptedAt(#[serde(with = "crate::decimal::time")] Micros),
 }
 
 /// The default terms are those of an undated payment, whose reference is held for the standard
@@ -41,7 +41,11 @@ pub struct PaymentTerms {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub date: Option<PaymentDate>,
     /// The last ledger time at which the payment may settle. It does not shorten the record.
-    #[serde(skip_serializing_if = "Option::is_none")]
+    #[serde(
+        skip_serializing_if = "Option::is_none",
+        serialize_with = "crate::decimal::time::serialize_optional",
+        deserialize_with = "crate::decimal::optional::deserialize"
+    )]
     pub deadline: Option<Micros>,
     /// Records a rejection like a settlement, so that every retry gets it too.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
@@ -113,4 +117,24 @@ pub struct VerdictImport {
     pub date: Option<PaymentDate>,
     /// `None` if the payment settled. The ledger cannot verify that, so it confirms it to nobody.
     pub rejection: Option<Rejection>,
+}
+
+#[test]
+fn a_time_that_a_json_parser_would_round_is_a_string() -> serde_json::Result<()> {
+    for (time, expected) in [((1 << 53) - 1, "9007199254740991"), (1 << 53, "\"9007199254740992\"")]
+    {
+        let terms = PaymentTerms {
+            deadline: Some(time),
+            ..PaymentTerms::from_date(PaymentDate::AcceptedAt(time))
+        };
+        let text = serde_json::to_string(&terms)?;
+        assert_eq!(
+            text,
+            format!(r#"{{"date":{{"accepted_at":{expected}}},"deadline":{expected}}}"#)
+        );
+        assert_eq!(serde_json::from_str::<PaymentTerms>(&text)?, terms);
+        let old_text = text.replace(expected, &time.to_string());
+        assert_eq!(serde_json::from_str::<PaymentTerms>(&old_text)?, terms);
+    }
+    Ok(())
 }
