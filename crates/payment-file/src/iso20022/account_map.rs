@@ -117,12 +117,14 @@ impl AccountMap {
         &self.directory
     }
 
-    /// `bic` is normalized.
+    /// `bic` is normalized. A branch that neither the map nor the directory lists has the account of
+    /// its head office, for which the map prevails too.
     pub(super) fn find_bic_account(&self, bic: &str) -> Option<AccountId> {
-        self.accounts
-            .get(bic)
-            .copied()
-            .or_else(|| self.directory.find_account(&AgentId::from_bic(bic).ok()?))
+        let find_entry = |bic: &str| {
+            let find_listed = || self.directory.entries.get(&AgentId::from_bic(bic).ok()?);
+            self.accounts.get(bic).or_else(find_listed).copied()
+        };
+        find_entry(bic).or_else(|| find_entry(&format!("{}XXX", bic.get(..8)?)))
     }
 
     /// Returns the IBAN of `account`, if it has exactly one.

@@ -8,7 +8,7 @@ use futures_util::FutureExt;
 use serde::Serialize;
 use tokio::time::sleep;
 use wulan_client::ClientError;
-use wulan_types::{BankId, ListDeclaration, PaymentStatus, StatusSubject};
+use wulan_types::{BankId, ListDeclaration, PaymentStatus, Rejection, StatusSubject};
 
 use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
@@ -164,6 +164,7 @@ impl Plan {
     }
 
     /// Returns the results of a dry run, in which the rows that a real run would pay are `NotSent`.
+    /// It compares deadlines with this machine's clock.
     pub async fn preview_results(&self, ledger: &impl Ledger) -> Result<Vec<RowResult>, RunError> {
         let (list, mut results) = (&self.list, self.results.clone());
         let renewal = RowResult::from_status(PaymentStatus::NeedsRenewal);
@@ -174,6 +175,14 @@ impl Plan {
         }
         let conflict_indexes = take_conflicts(list, &mut results, indexes);
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
+        let now = jiff::Timestamp::now().as_microsecond().unsigned_abs();
+        for (row, result) in list.rows.iter().zip(&mut results) {
+            if result.status == RowStatus::NotSent
+                && row.terms.deadline.is_some_and(|time| time < now)
+            {
+                *result = RowResult::from_rejection(Rejection::DeadlinePassed);
+            }
+        }
         Ok(results)
     }
 
