@@ -5,6 +5,7 @@ a search for leading zeros, and requests that could not settle. A copy without i
 [payment-file-reruns.md](payment-file-reruns.md); its last commit is f09f054.
 
 **Decision.** Each row signs its list's date, and a run first declares the list's id, date and row hash. A run is then a function of the file and the ledger.
+[B812](bugs/b812-changed-list-id-or-date.md) added the checks of a changed id or date, which can only stop a run.
 
 | Question | Chosen | Rejected, and why |
 |---|---|---|

@@ -1,6 +1,6 @@
 //! What release 0.5.0 sends for a list. After a change of any value, two releases pay one row twice.
 
-use wulan_types::{Operation, hash_value};
+use wulan_types::{Operation, decode, hash_value};
 
 use crate::harness::{Harness, add_titles};
 
@@ -74,4 +74,31 @@ from,to,amount,remittance,reference
 '0-1,'1-999999,'7,,'007
 ";
     assert_eq!(describe_run(REFERENCED, &[]).await, expected);
+}
+
+/// The declaration and the first row of `DERIVED` under tag key 1, as release 0.5.0 encodes them.
+const HALF_PAID_OPERATIONS: [(&str, &str); 2] = [
+    (
+        "08bd7d8c3a43cd886a598412cf02af7a04ddcf6436918ef24f54e52bf02b139eb21e4c3501078032e635a9ac7fef776aae0284016fc5d7e2eebac30d9b25034000410c41ed9d87",
+        "",
+    ),
+    (
+        "0600000100000001000100000005000000000000001f000000483132396563336665363830333264613961396564346361393939336565386ef9542f8c11d74b884d2cd40a7a94ae9d0b12c1a28979df76d0205310bc3bea01001e4c35010001010300dca86719f77ab7507662246c6d545015ab1b62d627d719c864726c956df4c4d0",
+        "Cafe\u{301} ①",
+    ),
+];
+
+#[tokio::test(start_paused = true)]
+async fn a_list_that_0_5_0_has_half_paid_is_finished_with_each_row_paid_once() {
+    for tag_generations in [vec![1], vec![2, 1, 0]] {
+        let mut harness = Harness::new();
+        for (text, remittance) in HALF_PAID_OPERATIONS {
+            let operation = decode(&hex::decode(text).unwrap()).unwrap();
+            harness.ledger.0.lock().execute_operation(operation, remittance);
+        }
+        harness.ledger.1 = tag_generations;
+        let text = add_titles("Löhne 2027-01", DERIVED);
+        assert_eq!(harness.pay_text(&text).await, "earlier settled unknown_account");
+        assert_eq!(harness.ledger.compute_paid_total(), 10);
+    }
 }

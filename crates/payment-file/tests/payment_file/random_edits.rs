@@ -45,7 +45,8 @@ const EDITS: [(&str, &str); 9] = [
 ];
 
 /// Parts of the errors that some run must give.
-const REFUSALS: [&str; 4] = ["other rows", "because its id", "lacks the key", "no line terminator"];
+const REFUSALS: [&str; 5] =
+    ["other rows", "added.csv", "because its id", "lacks the key", "no line terminator"];
 
 /// The accounts of a message depend on the machine's account map.
 fn is_same_payment(left: &Operation, right: &Operation) -> bool {
@@ -68,6 +69,8 @@ struct Simulation {
     machines: [Harness; 3],
     /// Every version of every file.
     texts: Vec<String>,
+    /// Those that arrive after the next runs.
+    delayed_texts: Vec<String>,
     last_amount: u64,
     settled_reports: Vec<(u64, EntryPosition)>,
     final_rejections: Vec<Operation>,
@@ -89,6 +92,7 @@ impl Simulation {
             ledger,
             machines,
             texts: Vec::new(),
+            delayed_texts: Vec::new(),
             last_amount: FIRST_AMOUNT,
             settled_reports: Vec::new(),
             final_rejections: Vec::new(),
@@ -131,7 +135,15 @@ impl Simulation {
                 )
             }
         };
-        self.texts.push(text);
+        // The first copy of a list may lack its last row.
+        let end = text.trim_end().rfind('\n').filter(|_| text.starts_with("list"));
+        match end.filter(|_| self.last_amount > first_amount && self.random.random_bool(0.3)) {
+            Some(end) => {
+                self.texts.push(text[..=end].into());
+                self.delayed_texts.push(text);
+            }
+            None => self.texts.push(text),
+        }
     }
 
     fn choose_text(&mut self) -> String {
@@ -258,6 +270,7 @@ impl Simulation {
                 }
             }
         }
+        self.texts.append(&mut self.delayed_texts);
         for suffix in ["unpaid.csv", "added.csv"] {
             for text in self.machines.iter().filter_map(|machine| machine.read_output(suffix)) {
                 if !self.texts.contains(&text) {
