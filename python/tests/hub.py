@@ -10,8 +10,8 @@ from collections.abc import Iterator
 from pathlib import Path
 from xml.etree import ElementTree
 
-from iso_messages import CREATION_TIME, create_uetr, format_agent
-from local_cluster import TEST_TIMEOUT_S, LocalCluster, wait_until
+from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
+from local_cluster import TEST_TIMEOUT_S, LocalCluster, create_cluster, run_cluster, wait_until
 
 
 class Hub:
@@ -125,3 +125,19 @@ def run_gateway_process(
 def run_gateway(network: LocalCluster, *options: object, bank: int = 0) -> Iterator[str]:
     with run_gateway_process(network, *options, bank=bank) as (url, _):
         yield url
+
+
+@contextlib.contextmanager
+def run_hub_cluster(
+    directory: Path, instant_lifetime_s: int, **parameters: object
+) -> Iterator[LocalCluster]:
+    """Yield a cluster with gateways, in which bank 2 accepts its credits first."""
+    limits = {"window_us": instant_lifetime_s * 10**6, "capacity": 1_000}
+    currency = {"code": "EUR", "exponent": 2}
+    create_cluster(directory, currency=currency, instant_references=limits, **parameters)
+    with run_cluster(directory, has_gateways=True) as cluster:
+        admin_path = directory / "bank-2/admin.key"
+        cluster.run_command("admin", "require-acceptance", "--within", 120, key_path=admin_path)
+        agents = [text for bank, bic in enumerate(BICS) for text in ("--set", f"{bic}={bank}-5")]
+        cluster.submit_proposal(directory, "agents", *agents)
+        yield cluster

@@ -8,7 +8,7 @@ import time
 import unicodedata
 
 import pytest
-from hub import Hub, format_followup, run_gateway
+from hub import Hub, format_followup, run_gateway, run_hub_cluster
 from iso_messages import (
     BICS,
     create_uetr,
@@ -17,7 +17,7 @@ from iso_messages import (
     format_pacs_008,
     read_fields,
 )
-from local_cluster import create_cluster, run_cluster, wait_until
+from local_cluster import wait_until
 
 INSTANT_LIFETIME_S = 5
 DECLINE = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>"
@@ -26,18 +26,7 @@ DATE_PATTERN = "<IntrBkSttlmDt>.*?</IntrBkSttlmDt>"
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    """Bank 2 accepts its credits first."""
-    directory = tmp_path_factory.mktemp("cluster")
-    create_cluster(
-        directory,
-        currency={"code": "EUR", "exponent": 2},
-        instant_references={"window_us": INSTANT_LIFETIME_S * 10**6, "capacity": 1_000},
-    )
-    with run_cluster(directory, has_gateways=True) as cluster:
-        admin_path = directory / "bank-2/admin.key"
-        cluster.run_command("admin", "require-acceptance", "--within", 120, key_path=admin_path)
-        agents = [text for bank, bic in enumerate(BICS) for text in ("--set", f"{bic}={bank}-5")]
-        cluster.submit_proposal(directory, "agents", *agents)
+    with run_hub_cluster(tmp_path_factory.mktemp("cluster"), INSTANT_LIFETIME_S) as cluster:
         yield cluster
 
 
@@ -122,7 +111,7 @@ def test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected(network, h
         first_id.replace(" ", "  "),
         first_id.replace(" ", "\n" + " " * 40),
         first_id.replace("LL", "L\n  L"),
-        first_id.replace("7", "７"),
+        first_id.replace("7", "\uff17"),
     ):
         assert hubs[0].read_statuses(format_payment_with_id(spelling)) == ["ACSC"]
     assert hubs[0].read_statuses(format_payment_with_id("INV  18")) == ["RJCT FF01"]

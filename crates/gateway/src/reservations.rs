@@ -3,13 +3,21 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use wulan_payment_file::iso20022::{AnsweredCredit, CreditName};
-use wulan_types::{BankId, EntryPosition, Reference};
+use wulan_payment_file::iso20022::Original;
+use wulan_types::{BankId, EntryPosition, Micros, Reference, ReferencedTransfer};
 
 /// The index has up to twice as many references. A miss costs only a query.
 const GENERATION_LENGTH: usize = 250_000;
 
-type Generation = HashMap<Reference, Vec<(BankId, EntryPosition)>>;
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct Reservation {
+    payer_bank: BankId,
+    amount: u64,
+    position: EntryPosition,
+    deadline: Micros,
+}
+
+type Generation = HashMap<Reference, Vec<Reservation>>;
 
 /// The reservations that this process has sent to a hub as events, the latest generation first.
 #[derive(Default)]
@@ -18,9 +26,9 @@ pub(crate) struct ReservationIndex(Mutex<[Generation; 2]>);
 impl ReservationIndex {
     pub fn add_reservation(
         &self,
-        payer_bank: BankId,
-        reference: &Reference,
+        transfer: &ReferencedTransfer,
         position: EntryPosition,
+        deadline: Micros,
     ) {
         let mut generations = self.0.lock();
         if generations[0].len() >= GENERATION_LENGTH {
@@ -29,21 +37,77 @@ impl ReservationIndex {
             // Freeing it takes tens of milliseconds.
             std::thread::spawn(move || drop(expired));
         }
-        let reservations = generations[0].entry(reference.clone()).or_default();
-        if !reservations.contains(&(payer_bank, position)) {
-            reservations.push((payer_bank, position));
+        let reservation = Reservation {
+            payer_bank: transfer.from.bank,
+            amount: transfer.amount,
+            position,
+            deadline,
+        };
+        let reservations = generations[0].entry(transfer.reference.clone()).or_default();
+        if !reservations.contains(&reservation) {
+            reservations.push(reservation);
         }
     }
 
-    pub fn find_reservation(&self, credit: &AnsweredCredit) -> Option<EntryPosition> {
-        let (AnsweredCredit::Name(CreditName { reference, .. })
-        | AnsweredCredit::Position(_, reference)) = credit;
-        let is_match = |&&(bank, position): &&(_, _)| match credit {
-            AnsweredCredit::Name(name) => name.payer_bank == bank,
-            AnsweredCredit::Position(expected, _) => *expected == position,
+    /// After its deadline a reservation matches only its position, since the reference may be used again.
+    pub fn find_reservation(&self, original: &Original, now: Micros) -> Option<EntryPosition> {
+        // Only the ledger shows that no payment has another spelling of the name.
+        let references = original.list_references();
+        if original.position.is_none() && references.len() != 1 {
+            return None;
+        }
+        let is_match = |own: &&Reservation| {
+            original.position.map_or(now < own.deadline, |position| position == own.position)
+                && original.payer_bank.is_none_or(|bank| bank == own.payer_bank)
+                && original.has_amount(own.amount)
         };
         let generations = self.0.lock();
-        let reservations = generations.iter().flat_map(|own| own.get(reference)).flatten();
-        reservations.filter(is_match).map(|&(_, position)| position).max()
+        let lists =
+            generations.iter().flat_map(|own| references.iter().flat_map(|key| own.get(key)));
+        lists.flatten().filter(is_match).map(|own| own.position).max()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use wulan_payment_file::iso20022::{
+        AccountMap, DeliveryReader, Followup, Instruction, MessageRules,
+    };
+
+    use super::*;
+
+    fn parse_answer(elements: &str) -> anyhow::Result<Original> {
+        let message = format!(
+            "<Document xmlns='urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10'><FIToFIPmtStsRpt><GrpHdr><MsgId>A</MsgId></GrpHdr>\
+            <TxInfAndSts><OrgnlTxId>T-1</OrgnlTxId><TxSts>ACCP</TxSts>{elements}</TxInfAndSts></FIToFIPmtStsRpt></Document>"
+        );
+        let (currency, time_zone) = ("EUR:2".parse()?, Default::default());
+        let rules =
+            MessageRules { currency, time_zone, is_encrypted: true, unrecorded_until: None };
+        let reader =
+            DeliveryReader { rules: &rules, account_map: &AccountMap::default(), bank: BankId(1) };
+        if let Instruction::Followup(followup) =
+            reader.parse_message(message.as_bytes())?.instructions.remove(0)
+            && let Followup::Answer { original, .. } = *followup
+        {
+            return Ok(original);
+        }
+        anyhow::bail!("the answer is invalid")
+    }
+
+    #[test]
+    fn a_reservation_matches_a_name_only_until_its_deadline() -> anyhow::Result<()> {
+        let (index, position) = (ReservationIndex::default(), "7:0".parse()?);
+        let transfer =
+            ReferencedTransfer::new("0-5".parse()?, "1-5".parse()?, 1, "T-1".parse()?, &[]);
+        index.add_reservation(&transfer, position, 100);
+        let mut original = parse_answer("<ClrSysRef>7:0</ClrSysRef>")?;
+        assert_eq!(index.find_reservation(&original, 100), Some(position));
+        (original.position, original.payer_bank) = (None, Some(BankId(0)));
+        assert_eq!(
+            [99, 100].map(|now| index.find_reservation(&original, now)),
+            [Some(position), None]
+        );
+        Ok(())
     }
 }

@@ -21,9 +21,9 @@ pub use output::{
     FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_outputs, check_new_list,
 };
 pub use payment::{
-    Action, Answer, ClusterLedger, Code, Ledger, OfferedRow, Plan, Progress, Report, RowCounts,
-    RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid, pay_transaction,
-    preview_statuses,
+    Action, Answer, Claim, ClusterLedger, Code, Derivation, Ledger, OfferedRow, Plan, Progress,
+    Report, RowCounts, RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid,
+    pay_transaction, preview_statuses,
 };
 
 /// Why a run paid nothing. Rows of earlier runs may be paid.

@@ -66,18 +66,14 @@ impl EventStream {
                 return EventPage::Written { text: String::new(), next: page.next };
             }
             for row in &page.rows {
-                if let Outcome::Reserved { .. } = row.entry.outcome
+                if let Outcome::Reserved { deadline } = row.entry.outcome
                     && let Some(transfer) = row
                         .entry
                         .operation
                         .get_referenced_transfer()
                         .filter(|own| own.to.bank == bank)
                 {
-                    reservations.add_reservation(
-                        transfer.from.bank,
-                        &transfer.reference,
-                        row.position,
-                    );
+                    reservations.add_reservation(transfer, row.position, deadline);
                 }
             }
             match shared_terminal.find_current_settings() {

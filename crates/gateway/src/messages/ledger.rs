@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures_util::future::try_join_all;
 use tokio::sync::{OnceCell, Semaphore};
-use wulan_client::ClientError;
+use wulan_client::{ClientError, FetchedReceipts};
 use wulan_payment_file::iso20022::MessageKind;
 use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
@@ -23,6 +23,8 @@ const MAX_CONCURRENT_SEARCHES: usize = 16;
 /// Leaves permits for the other messages.
 const MAX_MESSAGE_SEARCHES: usize = 12;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+/// Each may have a remittance of 128 KiB.
+const MAX_BATCH_RECEIPTS: usize = 100;
 
 /// What the messages of a gateway share.
 pub(super) struct SharedQueues {
@@ -31,6 +33,7 @@ pub(super) struct SharedQueues {
     /// An answer has a deadline, so no other message's search may delay it.
     answer_search_permits: Semaphore,
     statuses: Batcher<(StatusSubject, Height), PaymentStatus>,
+    receipts: Batcher<EntryPosition, Result<Option<Receipt>, ClientError>>,
     answers: Batcher<ReservationAnswer, Receipt>,
 }
 
@@ -40,11 +43,25 @@ impl SharedQueues {
             let terminal = terminal.clone();
             move || terminal.select_ledger().client.clone()
         };
-        let (select_status_client, select_answer_client) = (select_client(), select_client());
+        let [select_status_client, select_receipt_client, select_answer_client] =
+            [(); 3].map(|()| select_client());
         let read_statuses = move |inputs: Vec<(StatusSubject, Height)>| {
             let (subjects, heights): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
             let (client, height) = (select_status_client(), heights.into_iter().max().unwrap_or(0));
             async move { client.read_payment_statuses(subjects.into_iter(), height).await }
+        };
+        let fetch_receipts = move |positions: Vec<EntryPosition>| {
+            let client = select_receipt_client();
+            async move {
+                let FetchedReceipts { receipts, error } =
+                    client.fetch_receipts(positions.clone()).await;
+                let is_pruned = error.as_ref().is_none_or(ClientError::is_pruning);
+                let get_result = |position| match receipts.get(position) {
+                    None if !is_pruned => Err(ClientError::Timeout),
+                    receipt => Ok(receipt.cloned()),
+                };
+                Ok(positions.iter().map(get_result).collect())
+            }
         };
         let send_answers = move |answers: Vec<ReservationAnswer>| {
             let client = select_answer_client();
@@ -55,6 +72,7 @@ impl SharedQueues {
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             answer_search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             statuses: Batcher::new(MAX_STATUS_SUBJECTS, MAX_CONCURRENT_BATCHES, read_statuses),
+            receipts: Batcher::new(MAX_BATCH_RECEIPTS, MAX_CONCURRENT_BATCHES, fetch_receipts),
             answers: Batcher::new(MAX_ANSWERS, Semaphore::MAX_PERMITS, send_answers),
         })
     }
@@ -105,6 +123,14 @@ impl MessageLedger {
             }
         };
         self.0.current_height.get_or_try_init(order_read).await.copied()
+    }
+
+    /// Returns the receipt of this bank's row at `position` with its remittance, unless that is pruned.
+    pub async fn fetch_complete_receipt(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Option<Receipt>, ClientError> {
+        self.0.queues.receipts.submit_input(position).await?
     }
 
     /// Returns the receipt that has ended the reservation, by this answer or otherwise.

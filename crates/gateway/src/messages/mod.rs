@@ -3,7 +3,9 @@
 mod batcher;
 mod followups;
 mod ledger;
+mod originals;
 mod payments;
+mod recalls;
 mod run;
 
 use std::sync::Arc;

@@ -1,14 +1,15 @@
 //! pacs.008, pacs.009 and pacs.004.
 
 use anyhow::Result;
-use wulan_client::ClientError;
+
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
-    CreditName, InvalidTransaction, ReturnInstruction, StatusCode, TransactionStatus,
+    InvalidTransaction, ReturnInstruction, StatusCode, TransactionStatus,
 };
 use wulan_payment_file::{Code, Row, RowResult, RowStatus, find_recorded_result, pay_transaction};
-use wulan_types::{Outcome, Receipt, Refusal, Rejection};
+use wulan_types::Rejection;
 
+use super::originals::{Miss, PaymentKind};
 use super::run::Attempt;
 use super::{MessageRun, create_pending_status};
 
@@ -45,49 +46,31 @@ impl MessageRun {
         Ok(TransactionStatus::from_fault(StatusCode::Rejected, fault))
     }
 
-    pub(super) async fn find_credit(&self, name: &CreditName) -> Result<Option<Box<Receipt>>> {
-        let client = &self.ledger.select_ledger().client;
-        Ok(self
-            .ledger
-            .run_search(client.find_credit(name.payer_bank, name.reference.clone()))
-            .await?)
-    }
-
     pub(super) async fn pay_return(&self, instruction: &ReturnInstruction) -> Result<Attempt> {
-        let ledger = self.ledger.select_ledger();
-        let credit = match instruction.locate_credit() {
-            Err(name) => self.find_credit(&name).await?,
-            Ok(position) => {
-                match self.ledger.run_search(ledger.client.fetch_receipt(position)).await {
-                    Err(ClientError::Refused(Refusal::TooOld | Refusal::NotAuthorized)) => None,
-                    result => Some(result?.into()),
+        let rows = vec![instruction.create_unpayable_row()];
+        let fault = match self.find_row(instruction.get_original(), PaymentKind::Transfer).await? {
+            Ok((credit, _)) if credit.get_reservation_position().is_some() => {
+                let cause = "the original is still reserved; decline it with a pacs.002";
+                return Ok(Ok(create_pending_status(cause)));
+            }
+            Ok((credit, _)) => {
+                let committee = self.ledger.select_ledger().cluster.get_committee();
+                match instruction.create_row(&credit, &committee) {
+                    Ok(row) => return self.pay_row(&row).await.map(Ok),
+                    Err(error) => Fault::from_error(&error, UNKNOWN_ORIGINAL),
                 }
             }
-        };
-        let rows = vec![instruction.create_unpayable_row()];
-        let Some(credit) = credit else {
-            let fault = Fault::new(
-                UNKNOWN_ORIGINAL,
-                "the retained history has no such credit to this bank",
-            );
-            return Ok(Ok(match self.find_recorded_result(&rows).await? {
-                // The other payment's record may have expired, which frees the reference.
-                Some(result) if !result.is_conflict() => TransactionStatus::from_result(&result),
-                _ => TransactionStatus::from_fault(StatusCode::Pending, fault),
-            }));
-        };
-        if matches!(credit.proof.entry.outcome, Outcome::Reserved { .. }) {
-            return Ok(Ok(create_pending_status(
-                "the original is still reserved; decline it with a pacs.002",
-            )));
-        }
-        match instruction.create_row(&credit, &ledger.cluster.get_committee()) {
-            Ok(row) => self.pay_row(&row).await.map(Ok),
-            Err(error) => {
-                let error = error.context(format!("the credit at {}", credit.get_position()));
-                let fault = Fault::from_error(&error, UNKNOWN_ORIGINAL);
-                Ok(Err(InvalidTransaction { fault, rows, needs_record: true }))
+            Err(Miss::OtherEntry(fault)) => fault,
+            Err(miss) => {
+                return Ok(Ok(match self.find_recorded_result(&rows).await? {
+                    // The other payment's record may have expired, which frees the reference.
+                    Some(result) if !result.is_conflict() => {
+                        TransactionStatus::from_result(&result)
+                    }
+                    _ => miss.into_status(),
+                }));
             }
-        }
+        };
+        Ok(Err(InvalidTransaction { fault, rows, needs_record: true }))
     }
 }

@@ -15,7 +15,7 @@ use wulan_payment_file::iso20022::{
 use super::MessageService;
 use super::ledger::MessageLedger;
 
-/// A correct replica's directory and time zone reflect every older receipt, even while it is idle.
+/// A correct replica's answers reflect every older receipt, even while it is idle.
 const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// A transaction's status, or else why it is to be rejected.
@@ -65,10 +65,16 @@ impl MessageRun {
         }
     }
 
+    /// Returns the time from which correct replicas know every receipt that the hub knew of.
+    pub async fn wait_for_current_replicas(&self) -> Instant {
+        let min_time = self.received_at + MAX_STALENESS;
+        sleep_until(min_time.into()).await;
+        min_time
+    }
+
     async fn take_current_instruction(&self, index: usize) -> Result<Instruction> {
         let parse_again = async || {
-            let min_time = self.received_at + MAX_STALENESS;
-            sleep_until(min_time.into()).await;
+            let min_time = self.wait_for_current_replicas().await;
             let settings = self.service.terminal.read_settings_since(min_time).await?;
             let instructions = self.service.parse_message(&self.bytes, &settings)?.instructions;
             anyhow::Ok(Mutex::new(instructions.into_iter().map(Some).collect()))

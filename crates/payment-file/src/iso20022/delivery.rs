@@ -1,18 +1,19 @@
 //! Reads any message that a bank's hub sends. Unlike a file, each of its transactions stands alone.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::io::Cursor;
 
 use anyhow::{Context, Result, bail, ensure};
 use wulan_types::{BankId, Digest, PaymentTerms};
 
 use super::content::compute_content_tag;
-use super::fault::{FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
+use super::fault::{DUPLICATE, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
 use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
 use super::record::Record;
 use super::references::{TransactionIds, check_spelling, list_possible_references, read_ids};
-use super::returns::ReturnInstruction;
+use super::returns::{ReturnInstruction, separate_instructions};
 use super::status_report::{ReportedMessage, TransactionStatus};
 use super::terms::{find_stated_date, has_zone_fault};
 use super::xml_reader::MessageReader;
@@ -90,6 +91,31 @@ fn create_rejection(error: &anyhow::Error) -> Instruction {
     Instruction::Reject(InvalidTransaction { fault, rows: Vec::new(), needs_record: false })
 }
 
+/// Rejects a second return of one credit without `RtrId`, which would share the first one's movement.
+fn separate_returns(instructions: &mut [Instruction]) {
+    let mut first_terms = HashMap::new();
+    for instruction in instructions.iter_mut() {
+        let Instruction::Return(own) = instruction else { continue };
+        let Some(name) = own.find_credit_name() else { continue };
+        let row = own.create_unpayable_row();
+        match first_terms.entry(name) {
+            Entry::Vacant(entry) => _ = entry.insert(row.terms.content_tag),
+            Entry::Occupied(first) => {
+                let message = "an earlier transaction of the message returns the same credit; give each an RtrId";
+                // One with other content may have been the first to arrive in an earlier delivery.
+                let rows = Vec::from_iter((*first.get() != row.terms.content_tag).then_some(row));
+                let fault = Fault::new(DUPLICATE, message);
+                *instruction =
+                    Instruction::Reject(InvalidTransaction { fault, rows, needs_record: false });
+            }
+        }
+    }
+    separate_instructions(instructions.iter_mut().filter_map(|instruction| match instruction {
+        Instruction::Return(own) => Some(&mut **own),
+        _ => None,
+    }));
+}
+
 impl DeliveryReader<'_> {
     /// Fails unless `bytes` are a well-formed message of a known definition, with an id.
     pub fn parse_message(self, bytes: &[u8]) -> Result<Delivery> {
@@ -132,13 +158,14 @@ impl DeliveryReader<'_> {
         let identity = read_transactions(reader, self.rules, |[header, record], transaction| {
             check_count(ids.len())?;
             ids.push(read_ids(kind, record));
-            let instruction = transaction.and_then(|own| self.resolve_transaction(&own));
+            let instruction = transaction.and_then(|own| self.resolve_transaction(header, &own));
             instructions.push(
                 instruction
                     .unwrap_or_else(|error| self.reject_payment(kind, [header, record], &error)),
             );
             Ok(())
         })?;
+        separate_returns(&mut instructions);
         let (id, definition, digest) = (identity.id, identity.definition, identity.digest);
         Ok(Delivery {
             header: DeliveryHeader { kind, id, definition, digest, fault: None, ids },
@@ -169,11 +196,19 @@ impl DeliveryReader<'_> {
         Instruction::Reject(InvalidTransaction { fault, rows, needs_record })
     }
 
-    fn resolve_transaction(self, transaction: &Transaction) -> Result<Instruction> {
+    fn resolve_transaction(
+        self,
+        header: &Record,
+        transaction: &Transaction,
+    ) -> Result<Instruction> {
         check_spelling(transaction.kind, transaction.record)?;
         let (bank, instruction) = if transaction.kind == MessageKind::Return {
-            let instruction =
-                ReturnInstruction::parse_transaction(transaction, self.rules, self.account_map)?;
+            let instruction = ReturnInstruction::parse_transaction(
+                header,
+                transaction,
+                self.rules,
+                self.account_map,
+            )?;
             (instruction.get_returning_bank(), Instruction::Return(instruction.into()))
         } else {
             let row = transfers::create_row(transaction, self.account_map)?;

@@ -12,9 +12,9 @@ use super::elements::check_elements;
 use super::kind::MessageKind;
 use super::named_elements::{CheckedPaths, ORIGINAL_AMOUNT_PATHS};
 use super::record::Record;
-use super::references::{find_original_reference, parse_reference};
+use super::references::{TransactionIds, parse_reference, read_ids};
 use super::xml_reader::MessageReader;
-use super::{AccountMap, NAMESPACE_PREFIX};
+use super::{AccountMap, DerivationInput, NAMESPACE_PREFIX, Original};
 
 const START: &str = "<Document xmlns=\"";
 /// The records before the transactions that concern each of them.
@@ -103,11 +103,12 @@ impl Document {
     /// Returns whether it states the kind, the amount and the references that the ledger has executed.
     pub fn is_message_of(&self, operation: &Operation, currency: Currency) -> bool {
         let Self { kind, header, transaction, .. } = self;
-        let has_transfer = |transfer: &ReferencedTransfer| {
+        let has_amount = |transfer: &ReferencedTransfer| {
             let amount = transaction.find_amount(kind.get_amount_names()[0], currency);
             amount.is_ok_and(|amount| amount == Some(transfer.amount))
-                && parse_reference(*kind, header, transaction)
-                    .is_ok_and(|own| own == transfer.reference)
+        };
+        let has_reference = |transfer: &ReferencedTransfer| {
+            parse_reference(*kind, header, transaction).is_ok_and(|own| own == transfer.reference)
         };
         if !self.is_unambiguous() {
             return false;
@@ -119,10 +120,16 @@ impl Document {
         }
         let Some(credit_return) = operation.get_return() else {
             return kind.is_transfer()
-                && operation.get_referenced_transfer().is_some_and(has_transfer);
+                && operation
+                    .get_referenced_transfer()
+                    .is_some_and(|own| has_amount(own) && has_reference(own));
         };
-        let position = credit_return.get_original_position().to_string();
-        let reference = credit_return.original.entry.operation.get_reference();
+        let (credit, position) =
+            (&credit_return.original.entry.operation, credit_return.get_original_position());
+        let transfer = &credit_return.transfer;
+        let derives_reference =
+            |input: DerivationInput| input.has_reference(&transfer.reference, credit, position);
+        let has_position = transaction.list_texts("OrgnlClrSysRef").next().is_some();
         let has_original_amount = |path: &&str| {
             let amount = transaction.find_amount(path, currency);
             amount.is_ok_and(|own| own.is_none_or(|own| own == credit_return.get_original_amount()))
@@ -131,10 +138,14 @@ impl Document {
         *kind == MessageKind::Return
             && ORIGINAL_AMOUNT_PATHS.iter().all(has_original_amount)
             && transaction.find_text("RtrRsnInf/Rsn/Cd").is_ok_and(|own| own.is_none_or(has_reason))
-            && has_transfer(&credit_return.transfer)
-            && transaction.list_texts("OrgnlClrSysRef").all(|text| text.trim_ascii() == position)
-            && find_original_reference(transaction)
-                .is_ok_and(|own| own.is_none() || own.as_ref() == reference)
+            && has_amount(transfer)
+            && (has_reference(transfer)
+                || DerivationInput::parse_record(*kind, header, transaction)
+                    .is_ok_and(|own| own.is_some_and(derives_reference)))
+            && Original::parse_record(transaction, "OrgnlClrSysRef", currency).is_ok_and(|own| {
+                own.position.is_some() == has_position
+                    && own.check_transfer(credit, position).is_ok()
+            })
     }
 
     /// Returns whether another XML reader finds the same values, and no element that changes their meaning.
@@ -162,6 +173,10 @@ impl Document {
         [&self.header, &self.transaction]
             .iter()
             .any(|record| paths.iter().any(|path| has_other_bank(record, path, bank, account_map)))
+    }
+
+    pub(super) fn read_ids(&self) -> TransactionIds {
+        read_ids(self.kind, &self.transaction)
     }
 
     /// Returns the text that a statement shows.

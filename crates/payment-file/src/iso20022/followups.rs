@@ -3,19 +3,20 @@
 use anyhow::{Context, Result, bail, ensure};
 use jiff::Timestamp;
 use wulan_types::{
-    AccountId, BankId, ContentTag, DAY, EntryPosition, MAX_REMITTANCE_BYTES, Micros, RecallKind,
-    Reference, ReturnReason,
+    AccountId, BankId, ContentTag, DAY, MAX_REMITTANCE_BYTES, Micros, RecallKind, ReturnReason,
 };
 
 use super::agents::{Agent, find_agent, find_agent_account};
 use super::content::compute_content_tag;
 use super::document::DocumentBuilder;
-use super::fault::{FORBIDDEN_ELEMENT, Fault, MISSING_ELEMENT, UNKNOWN_AGENT, WithCode};
+use super::fault::{
+    FORBIDDEN_ELEMENT, FORBIDDEN_TRANSACTION, Fault, MISSING_ELEMENT, UNKNOWN_AGENT, WithCode,
+};
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{CreditName, find_id, find_original_reference, parse_reference};
+
 use super::terms::parse_date;
-use super::{AccountMap, MessageRules};
+use super::{AccountMap, DerivationInput, MessageRules, Original};
 
 const PAYER_PATH: &str = "OrgnlTxRef/DbtrAgt";
 const PAYEE_PATH: &str = "OrgnlTxRef/CdtrAgt";
@@ -24,37 +25,34 @@ const MIN_RECALL_AGE: Micros = DAY;
 /// The statuses by which schemes let a payee accept.
 const ACCEPTANCE_CODES: [&str; 6] = ["ACCP", "ACTC", "ACWP", "ACSP", "ACSC", "ACCC"];
 
-/// How an answer names its credit.
-pub enum AnsweredCredit {
-    Name(CreditName),
-    /// The entry at that position must have that reference.
-    Position(EntryPosition, Reference),
-}
-
 /// A camt.056 or a camt.029 of one transaction.
 pub struct RecallMessage {
     pub kind: RecallKind,
-    pub reference: Reference,
+    pub derivation_input: DerivationInput,
     pub content_tag: ContentTag,
     pub document: String,
     /// For a request, the payer is this bank.
-    pub original: CreditName,
+    pub original: Original,
     /// Those of the sender and the receiver, for an original that the replicas no longer have.
     pub accounts: Option<(AccountId, AccountId)>,
     /// Whether the original's date is so old that the ledger may have forgotten it.
     pub is_original_expired: bool,
+    /// Why it is not to be delivered. An earlier release may have delivered it.
+    pub fault: Option<Fault>,
 }
 
 pub enum Followup {
-    /// Asks for the status of this bank's payment with that reference.
-    DebitStatus(Reference),
-    CreditStatus(CreditName),
+    /// Asks for a payment's status. `kind` is that of its message, if the enquiry states it.
+    Enquiry {
+        original: Original,
+        kind: Option<MessageKind>,
+    },
     /// Accepts a credit, or declines it with a reason.
     Answer {
-        credit: AnsweredCredit,
+        original: Original,
         reason: Option<ReturnReason>,
     },
-    Recall(RecallMessage),
+    Recall(Box<RecallMessage>),
 }
 
 pub(super) struct FollowupReader<'a> {
@@ -65,8 +63,14 @@ pub(super) struct FollowupReader<'a> {
     documents: DocumentBuilder,
 }
 
-fn require_original(reference: Option<Reference>) -> Result<Reference> {
-    reference.context("OrgnlUETR is missing, and so is OrgnlTxId").with_code(MISSING_ELEMENT)
+/// Returns the record whose status applies to `record` unless that has its own.
+fn find_group_status<'a>(preamble: &'a [Record], record: &Record) -> Option<&'a Record> {
+    let message_id = record.list_texts("OrgnlGrpInf/OrgnlMsgId").next().map(str::trim_ascii);
+    let mut groups = preamble.iter().filter(|own| {
+        own.name == "OrgnlGrpInfAndSts"
+            && message_id.is_none_or(|id| own.get_id("OrgnlMsgId").ok() == Some(id))
+    });
+    groups.next().filter(|_| groups.next().is_none())
 }
 
 fn has_expired_date(record: &Record, rules: &MessageRules) -> bool {
@@ -93,8 +97,8 @@ impl<'a> FollowupReader<'a> {
     pub fn parse_transaction(&mut self, preamble: &[Record], record: &Record) -> Result<Followup> {
         match self.kind {
             MessageKind::StatusRequest => self.parse_status_request(preamble, record),
-            MessageKind::Status => self.parse_answer(&preamble[0], record),
-            _ => self.parse_recall(preamble, record).map(Followup::Recall),
+            MessageKind::Status => self.parse_answer(preamble, record),
+            _ => self.parse_recall(preamble, record).map(|own| Followup::Recall(own.into())),
         }
     }
 
@@ -113,25 +117,56 @@ impl<'a> FollowupReader<'a> {
         agent.map(get_bank).transpose().with_code(UNKNOWN_AGENT)
     }
 
+    /// Reads the original with the agents of `OrgnlTxRef`.
+    fn parse_original(&self, record: &Record) -> Result<Original> {
+        let position_path =
+            if self.kind == MessageKind::Status { "ClrSysRef" } else { "OrgnlClrSysRef" };
+        let mut original = Original::parse_record(record, position_path, self.rules.currency)?;
+        original.payer_bank = match self.kind {
+            // The original of a camt.056 is this bank's.
+            MessageKind::Recall => Some(self.bank),
+            // A position identifies the payment even if its agent has left the directory.
+            _ if original.position.is_some() => {
+                self.find_account(&[(record, PAYER_PATH)]).map(|own| own.bank)
+            }
+            _ => self.find_original_bank(record, PAYER_PATH)?,
+        };
+        original.payee_bank = self.find_account(&[(record, PAYEE_PATH)]).map(|own| own.bank);
+        Ok(original)
+    }
+
+    /// Reads an original that this bank has received.
+    fn parse_credit(&self, header: &Record, record: &Record) -> Result<Original> {
+        let mut original = self.parse_original(record)?;
+        if original.position.is_none() {
+            original.payer_bank = Some(self.require_payer_bank(header, record)?);
+        }
+        original.payee_bank = Some(self.bank);
+        Ok(original)
+    }
+
     /// A bank may forward a credit under its UETR, so only the agents tell which of the two is meant.
     fn parse_status_request(&self, preamble: &[Record], record: &Record) -> Result<Followup> {
         let definitions = preamble.iter().flat_map(|own| own.list_texts("OrgnlMsgNmId"));
         let definition = record.list_texts("OrgnlGrpInf/OrgnlMsgNmId").chain(definitions).next();
-        if definition.is_some_and(|text| text.trim_ascii().starts_with("pacs.004")) {
-            let reference = find_id(record, "OrgnlTxId")?
-                .context("OrgnlTxId is missing; it names a return's RtrId");
-            return reference.with_code(MISSING_ELEMENT).map(Followup::DebitStatus);
+        let kind = match definition.and_then(|text| text.trim_ascii().get(.."pacs.000".len())) {
+            Some("pacs.004") => Some(MessageKind::Return),
+            Some("pacs.008") => Some(MessageKind::CustomerTransfer),
+            Some("pacs.009") => Some(MessageKind::BankTransfer),
+            _ => None,
+        };
+        let mut original = self.parse_original(record)?;
+        if kind == Some(MessageKind::Return) {
+            if original.position.is_none() && original.get_transaction_id().is_none() {
+                bail!(Fault::new(
+                    MISSING_ELEMENT,
+                    "OrgnlTxId is missing; it names a return's RtrId"
+                ));
+            }
+        } else if (original.payer_bank, original.payee_bank) == (None, Some(self.bank)) {
+            original = self.parse_credit(&preamble[0], record)?;
         }
-        let (reference, own_bank) =
-            (require_original(find_original_reference(record)?)?, self.bank);
-        let payer_bank = self.find_original_bank(record, PAYER_PATH)?;
-        let is_payee =
-            || self.find_account(&[(record, PAYEE_PATH)]).is_some_and(|own| own.bank == own_bank);
-        if !payer_bank.map_or_else(is_payee, |bank| bank != own_bank) {
-            return Ok(Followup::DebitStatus(reference));
-        }
-        let payer_bank = self.require_payer_bank(&preamble[0], record)?;
-        Ok(Followup::CreditStatus(CreditName { payer_bank, reference }))
+        Ok(Followup::Enquiry { original, kind })
     }
 
     /// Any bank can pay under another's reference, so a credit is never selected without its payer.
@@ -151,12 +186,21 @@ impl<'a> FollowupReader<'a> {
         .with_code(MISSING_ELEMENT)
     }
 
-    fn parse_answer(&self, header: &Record, record: &Record) -> Result<Followup> {
-        let reason = match record.require_text("TxSts")? {
+    fn parse_answer(&self, preamble: &[Record], record: &Record) -> Result<Followup> {
+        let group = find_group_status(preamble, record);
+        let status = match (record.find_text("TxSts")?, group) {
+            (None, Some(group)) if group.has_path_prefix("GrpSts") => {
+                group.require_text("GrpSts")?
+            }
+            _ => record.require_text("TxSts")?,
+        };
+        let reason = match status {
             "RJCT" => {
-                let code =
-                    record.list_texts("StsRsnInf/Rsn/Cd").next().map_or("MS03", str::trim_ascii);
-                Some(code.parse()?)
+                let mut codes = [record]
+                    .into_iter()
+                    .chain(group)
+                    .flat_map(|own| own.list_texts("StsRsnInf/Rsn/Cd"));
+                Some(codes.next().map_or("MS03", str::trim_ascii).parse()?)
             }
             status if ACCEPTANCE_CODES.contains(&status) => None,
             status => bail!(Fault::new(
@@ -167,15 +211,7 @@ impl<'a> FollowupReader<'a> {
                 )
             )),
         };
-        let reference = require_original(find_original_reference(record)?)?;
-        let credit = match record.find_text("ClrSysRef")?.and_then(|text| text.parse().ok()) {
-            Some(position) => AnsweredCredit::Position(position, reference),
-            None => AnsweredCredit::Name(CreditName {
-                payer_bank: self.require_payer_bank(header, record)?,
-                reference,
-            }),
-        };
-        Ok(Followup::Answer { credit, reason })
+        Ok(Followup::Answer { original: self.parse_credit(&preamble[0], record)?, reason })
     }
 
     fn parse_recall(&mut self, preamble: &[Record], record: &Record) -> Result<RecallMessage> {
@@ -195,22 +231,27 @@ impl<'a> FollowupReader<'a> {
             self.find_account(&[(record, own_path), (record, "Assgnr"), (header, "Assgnr/Agt")]);
         let receiver =
             self.find_account(&[(record, other_path), (record, "Assgne"), (header, "Assgne/Agt")]);
-        let payer_bank = if kind == RecallKind::Request {
-            own_bank
-        } else {
-            self.require_payer_bank(header, record)?
+        let original = match kind {
+            RecallKind::Request => self.parse_original(record)?,
+            RecallKind::Answer => self.parse_credit(header, record)?,
         };
+        let senders = [(record, own_path), (record, "Assgnr"), (header, "Assgnr/Agt")];
+        let fault = senders.into_iter().find_map(|(record, path)| {
+            let bank = self.find_account(&[(record, path)])?.bank;
+            let message =
+                format!("{path} is bank {bank}, but this is the gateway of bank {own_bank}");
+            (bank != own_bank).then(|| Fault::new(FORBIDDEN_TRANSACTION, message))
+        });
+        let derivation_input = DerivationInput::parse_record(self.kind, header, record)?;
         Ok(RecallMessage {
             kind,
-            reference: parse_reference(self.kind, header, record)?,
+            derivation_input: derivation_input.context("a recall has a derived reference")?,
             content_tag: compute_content_tag(header, record),
             document,
-            original: CreditName {
-                payer_bank,
-                reference: require_original(find_original_reference(record)?)?,
-            },
+            original,
             accounts: sender.filter(|own| own.bank == own_bank).zip(receiver),
             is_original_expired: has_expired_date(record, self.rules),
+            fault,
         })
     }
 }

@@ -5,6 +5,7 @@ mod account_map;
 mod agents;
 mod content;
 mod delivery;
+mod derivation;
 mod document;
 mod elements;
 pub mod fault;
@@ -13,6 +14,7 @@ mod followups;
 mod group_header;
 mod kind;
 mod named_elements;
+mod original;
 mod portable;
 mod record;
 mod references;
@@ -40,9 +42,11 @@ pub use self::delivery::{
     Delivery, DeliveryHeader, DeliveryReader, Instruction, InvalidTransaction,
     MAX_DELIVERY_TRANSACTIONS,
 };
+pub use self::derivation::DerivationInput;
 pub use self::document::Document;
-pub use self::followups::{AnsweredCredit, Followup, RecallMessage};
+pub use self::followups::{Followup, RecallMessage};
 pub use self::kind::MessageKind;
+pub use self::original::{Original, describe_mismatch};
 pub use self::references::is_uetr;
 pub use self::returns::{ReturnInstruction, ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
@@ -52,7 +56,6 @@ pub use self::status_report::{
 };
 pub(crate) use self::xml_reader::hash_input;
 pub use self::xml_writer::append_escaped;
-pub use references::CreditName;
 
 pub const NAMESPACE_PREFIX: &str = "urn:iso:std:iso:20022:tech:xsd:";
 /// The length of the schemas' `Max35Text`.

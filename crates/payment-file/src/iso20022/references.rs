@@ -4,7 +4,7 @@
 mod vectors;
 
 use anyhow::{Result, anyhow, ensure};
-use wulan_types::{BankId, Reference, hash_value};
+use wulan_types::{Reference, hash_value};
 
 use super::fault::{MISSING_ELEMENT, WithCode};
 use super::kind::MessageKind;
@@ -35,9 +35,12 @@ fn parse_uetr(text: &str) -> Result<Reference> {
     Ok(uetr.try_into()?)
 }
 
+pub(super) fn is_absent_id(id: &str) -> bool {
+    id.is_empty() || id.eq_ignore_ascii_case(ABSENT_ID)
+}
+
 pub(super) fn find_id(record: &Record, path: &str) -> Result<Option<Reference>> {
-    let id = Some(record.get_id(path)?)
-        .filter(|id| !id.is_empty() && !id.eq_ignore_ascii_case(ABSENT_ID));
+    let id = Some(record.get_id(path)?).filter(|id| !is_absent_id(id));
     Ok(id.map(str::parse).transpose()?)
 }
 
@@ -75,7 +78,11 @@ pub(super) fn parse_reference(
     Ok(derive_reference(message_id, original.as_ref(), position))
 }
 
-fn derive_reference(message_id: &str, original: Option<&Reference>, position: &str) -> Reference {
+pub(super) fn derive_reference(
+    message_id: &str,
+    original: Option<&Reference>,
+    position: &str,
+) -> Reference {
     let digest = hash_value("message-reference", &(message_id, original, position));
     format!("M{}", hex::encode(&digest.0[..15])).try_into().expect("it has 31 ASCII characters")
 }
@@ -105,7 +112,7 @@ fn find_own_id(kind: MessageKind, record: &Record) -> Option<&str> {
         _ => return None,
     };
     let id = record.list_texts(path).next()?.trim_ascii();
-    (!id.is_empty() && !id.eq_ignore_ascii_case(ABSENT_ID)).then_some(id)
+    (!is_absent_id(id)).then_some(id)
 }
 
 /// Fails if the reference of a transaction has another spelling, under which a copy would pay again.
@@ -135,7 +142,7 @@ pub(super) fn list_possible_references(
         (find_first("OrgnlClrSysRef").unwrap_or_default(), header.get_id("MsgId"));
     let originals = match (find_first("OrgnlUETR"), find_first("OrgnlTxId")) {
         (Some(uetr), _) => vec![parse_uetr(uetr).ok()],
-        (None, Some(id)) if !position.contains(':') && !id.eq_ignore_ascii_case(ABSENT_ID) => {
+        (None, Some(id)) if !position.contains(':') && !is_absent_id(id) => {
             Vec::from_iter(list_id_spellings(id).into_iter().map(Some))
         }
         (None, _) => vec![None],
@@ -161,11 +168,4 @@ pub(super) fn read_ids(kind: MessageKind, record: &Record) -> TransactionIds {
         get_id(transaction),
         Some(uetr).filter(|own| is_uetr(own)).unwrap_or_default(),
     ]
-}
-
-/// Identifies a payment. A reference is unique only in the payer's bank.
-#[derive(Debug, Clone, PartialEq, Eq, Hash)]
-pub struct CreditName {
-    pub payer_bank: BankId,
-    pub reference: Reference,
 }

@@ -7,18 +7,20 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    BankId, Committee, CreditReturn, EntryPosition, Operation, Page, PageScope, PaymentTerms,
-    Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
+    BankId, Committee, CreditReturn, EntryPosition, Page, PageScope, PaymentTerms, Receipt,
+    Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
 use super::content::format_remittance;
-use super::fault::{MISSING_ELEMENT, UNKNOWN_AGENT, WithCode};
+use super::derivation::separate_equal_returns;
+use super::fault::{UNKNOWN_AGENT, WithCode};
 use super::feed_scan::scan_feed;
 use super::group_header::{Transaction, read_transactions};
-use super::references::{CreditName, find_original_reference};
+use super::record::Record;
+use super::references::find_original_reference;
 use super::xml_reader::MessageReader;
-use super::{AccountMap, MessageRules, fill_cells};
+use super::{AccountMap, DerivationInput, MessageRules, Original, fill_cells};
 use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
 use crate::payment::RECEIPT_CHUNK_LENGTH;
 use crate::{ClusterLedger, RunError};
@@ -29,34 +31,16 @@ const ORIGINAL_AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/Int
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
 
-/// Identifies a credit. A reference is unique only among those of the paying bank.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct CreditKey {
-    payer_bank: BankId,
-    payee_bank: BankId,
-    uetr: Option<Reference>,
-}
-
-impl CreditKey {
-    fn from_operation(operation: &Operation) -> Option<Self> {
-        let (from, to, _) =
-            operation.get_transfer().filter(|_| operation.get_return().is_none())?;
-        Some(Self {
-            payer_bank: from.bank,
-            payee_bank: to.bank,
-            uetr: operation.get_reference().cloned(),
-        })
-    }
-}
-
 /// One return, whose credit is not looked up yet.
 pub struct ReturnInstruction {
     line: u64,
-    credit_key: CreditKey,
-    /// The stated position, or else those at which the feed has `credit_key`.
+    original: Original,
+    payer_bank: BankId,
+    payee_bank: BankId,
+    /// The stated position, or else those at which the feed has the name.
     positions: Vec<EntryPosition>,
-    /// Those of [`ORIGINAL_AMOUNT_PATHS`].
-    original_amounts: [Option<u64>; 2],
+    /// `None` if the return has an `RtrId`.
+    derivation_input: Option<DerivationInput>,
     order: ReturnOrder,
     terms: PaymentTerms,
     remittance: String,
@@ -66,6 +50,7 @@ pub struct ReturnInstruction {
 
 impl ReturnInstruction {
     pub(super) fn parse_transaction(
+        header: &Record,
         transaction: &Transaction,
         rules: &MessageRules,
         account_map: &AccountMap,
@@ -83,21 +68,23 @@ impl ReturnInstruction {
             });
             Ok([payee_bank?, payer_bank?])
         })?;
-        let uetr = find_original_reference(record)?;
-        let position = record
-            .find_text("OrgnlClrSysRef")?
-            .map(|text| text.parse().with_context(|| format!("OrgnlClrSysRef is {text:?}")));
-        if uetr.is_none() && position.is_none() {
-            return Err(anyhow!("it has none of OrgnlUETR, OrgnlTxId and OrgnlClrSysRef"))
-                .with_code(MISSING_ELEMENT);
+        // Unlike other messages, a return has no value that may be ignored.
+        find_original_reference(record)?;
+        ORIGINAL_AMOUNT_PATHS
+            .iter()
+            .try_for_each(|path| record.find_amount(path, currency).map(drop))?;
+        if let Some(text) = record.find_text("OrgnlClrSysRef")? {
+            text.parse::<EntryPosition>().with_context(|| format!("OrgnlClrSysRef is {text:?}"))?;
         }
-        let [stated_amount, copied_amount] =
-            ORIGINAL_AMOUNT_PATHS.map(|path| record.find_amount(path, currency));
+        let mut original = Original::parse_record(record, "OrgnlClrSysRef", currency)?;
+        (original.payer_bank, original.payee_bank) = (Some(payer_bank), Some(payee_bank));
         Ok(Self {
             line: record.line,
-            credit_key: CreditKey { payee_bank, payer_bank, uetr },
-            positions: Vec::from_iter(position.transpose()?),
-            original_amounts: [stated_amount?, copied_amount?],
+            positions: Vec::from_iter(original.position),
+            original,
+            payer_bank,
+            payee_bank,
+            derivation_input: DerivationInput::parse_record(kind, header, record)?,
             order: ReturnOrder {
                 amount: Some(amount),
                 reason: record.require_text("RtrRsnInf/Rsn/Cd")?.parse()?,
@@ -111,60 +98,54 @@ impl ReturnInstruction {
     }
 
     pub(super) fn get_returning_bank(&self) -> BankId {
-        self.credit_key.payee_bank
+        self.payee_bank
     }
 
-    /// Returns the position that the message states for the credit, or else how it names that.
-    pub fn locate_credit(&self) -> Result<EntryPosition, CreditName> {
-        let CreditKey { payer_bank, uetr, .. } = &self.credit_key;
-        self.positions.first().copied().ok_or_else(|| CreditName {
-            payer_bank: *payer_bank,
-            reference: uetr.clone().expect("an instruction without a position has a reference"),
-        })
+    pub fn get_original(&self) -> &Original {
+        &self.original
+    }
+
+    /// Returns what only a return of the same credit shares with this one, if its reference is derived.
+    pub(super) fn find_credit_name(&self) -> Option<(BankId, String)> {
+        let reference = self.original.list_references().into_iter().next();
+        let name = (self.original.position.map(|own| format!("position {own}")))
+            .or(reference.map(|own| format!("name {own}")));
+        name.filter(|_| self.derivation_input.is_some()).map(|own| (self.payer_bank, own))
     }
 
     /// Returns the row that records this return as rejected.
     pub fn create_unpayable_row(&self) -> Row {
-        Row::create_unpayable(self.credit_key.payee_bank, self.order.reference.clone(), self.terms)
+        Row::create_unpayable(self.payee_bank, self.order.reference.clone(), self.terms)
     }
 
     fn get_position(&self) -> Result<EntryPosition> {
-        let CreditKey { payer_bank, payee_bank, .. } = self.credit_key;
+        let Self { payer_bank, payee_bank, .. } = self;
         match self.positions[..] {
             [position] => Ok(position),
             _ => bail!(
                 "line {}: the retained feed of bank {payee_bank} has {} credits from bank {payer_bank} with OrgnlUETR {}, expected 1; check it, or name the credit in OrgnlClrSysRef",
                 self.line,
                 self.positions.len(),
-                self.get_uetr()
+                self.format_name()
             ),
         }
     }
 
-    fn get_uetr(&self) -> &str {
-        self.credit_key.uetr.as_ref().map_or("", Reference::as_str)
+    fn format_name(&self) -> String {
+        self.original.list_references().first().map(Reference::to_string).unwrap_or_default()
     }
 
-    /// The feed is unverified, so this compares the instruction with the verified `credit`.
+    /// Fails unless the verified `credit` is the original, and can be returned.
     pub fn create_row(&self, credit: &Receipt, committee: &Committee) -> Result<Row> {
+        let (operation, position) = (&credit.proof.entry.operation, credit.get_position());
         let credit_return = CreditReturn::new(
             committee,
             credit,
             self.order.clone(),
             self.document.as_deref().unwrap_or(&self.remittance).as_bytes(),
         )?;
-        let actual_key = CreditKey::from_operation(&credit.proof.entry.operation)
-            .map(|key| CreditKey { uetr: self.credit_key.uetr.as_ref().and(key.uetr), ..key });
-        ensure!(
-            actual_key.as_ref() == Some(&self.credit_key),
-            "it does not match OrgnlUETR, InstgAgt or InstdAgt"
-        );
-        let credited_amount = credit_return.get_original_amount();
-        for (path, amount) in ORIGINAL_AMOUNT_PATHS.iter().zip(self.original_amounts) {
-            if let Some(amount) = amount.filter(|&amount| amount != credited_amount) {
-                bail!("it has {credited_amount} minor units, but {path} has {amount}");
-            }
-        }
+        self.original.check_transfer(operation, position)?;
+        self.original.check_remittance(credit)?;
         let ReferencedTransfer { from, to, amount, .. } = credit_return.transfer;
         let row = Row {
             line: self.line,
@@ -173,6 +154,11 @@ impl ReturnInstruction {
             terms: self.terms,
             credit_return: Some(credit_return.into()),
             document: self.document.clone(),
+            derivation: (self.derivation_input.as_ref()).map(|input| {
+                input
+                    .create_derivation(from, to.bank, &self.original, Some((operation, position)))
+                    .into()
+            }),
         };
         check_row(&row).map(|()| row)
     }
@@ -184,10 +170,19 @@ impl ReturnInstruction {
         builder: &mut ListBuilder,
     ) -> Result<()> {
         let (row, mut cells) = (self.create_row(credit, committee)?, StringRecord::new());
-        let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), self.get_uetr()];
+        let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), &self.format_name()];
         fill_cells(&mut cells, &row.payment, ids);
         builder.add_row(row, &cells)
     }
+}
+
+/// See [`separate_equal_returns`].
+pub(super) fn separate_instructions<'a>(
+    instructions: impl Iterator<Item = &'a mut ReturnInstruction>,
+) {
+    separate_equal_returns(instructions.filter_map(|own| {
+        Some((own.derivation_input.as_mut()?, &own.original, own.terms.content_tag?))
+    }));
 }
 
 /// Scans the feed once for all instructions without a position. Unlike a query for each, it covers archives.
@@ -197,12 +192,17 @@ async fn locate_credits(
 ) -> Result<(), ClientError> {
     let mut indexes = HashMap::<_, Vec<_>>::new();
     for (index, instruction) in instructions.iter().enumerate() {
-        if instruction.positions.is_empty() {
-            indexes.entry(instruction.credit_key.clone()).or_default().push(index);
+        for reference in instruction.original.list_references() {
+            if instruction.positions.is_empty() {
+                indexes.entry((instruction.payer_bank, reference)).or_default().push(index);
+            }
         }
     }
-    let Some(key) = indexes.keys().next() else { return Ok(()) };
-    let scope = PageScope::Bank(key.payee_bank);
+    if indexes.is_empty() {
+        return Ok(());
+    }
+    let payee_bank = instructions[0].payee_bank;
+    let scope = PageScope::Bank(payee_bank);
     let read_page = |start, row_limit| async move {
         match client.search_page(scope, start, row_limit).await {
             Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
@@ -212,7 +212,10 @@ async fn locate_credits(
     let oldest = client.search_page(scope, EntryPosition::OLDEST_RETAINED, 1).await?.next;
     let visit_page = |page: &Page| {
         for row in &page.rows {
-            let key = CreditKey::from_operation(&row.entry.operation);
+            let operation = &row.entry.operation;
+            let key = (operation.get_referenced_transfer())
+                .filter(|own| own.to.bank == payee_bank && operation.get_return().is_none())
+                .map(|own| (own.from.bank, own.reference.clone()));
             for &index in key.and_then(|key| indexes.get(&key)).into_iter().flatten() {
                 instructions[index].positions.push(row.position);
             }
@@ -235,24 +238,26 @@ pub fn parse_returns(
     account_map: &AccountMap,
 ) -> Result<ReturnMessage> {
     let mut instructions = Vec::new();
-    let identity = read_transactions(reader, rules, |_, transaction| {
+    let identity = read_transactions(reader, rules, |[header, _], transaction| {
         ensure!(instructions.len() < MAX_RETURN_COUNT, "the limit is {MAX_RETURN_COUNT} returns");
-        let instruction = ReturnInstruction::parse_transaction(&transaction?, rules, account_map)?;
-        let bank = instruction.credit_key.payee_bank;
+        let instruction =
+            ReturnInstruction::parse_transaction(header, &transaction?, rules, account_map)?;
+        let bank = instruction.payee_bank;
         instructions.push(instruction);
-        let first_bank = instructions[0].credit_key.payee_bank;
+        let first_bank = instructions[0].payee_bank;
         ensure!(
             bank == first_bank,
             "InstgAgt is bank {bank}, but bank {first_bank} in transaction 1"
         );
         Ok(())
     })?;
+    separate_instructions(instructions.iter_mut());
     Ok(ReturnMessage { identity, instructions, builder: rules.create_builder() })
 }
 
 /// Creates the returns from the receipts of their credits.
 pub async fn resolve_returns(
-    ClusterLedger { client, cluster }: &ClusterLedger,
+    ledger @ ClusterLedger { client, cluster }: &ClusterLedger,
     ReturnMessage { identity, mut instructions, mut builder }: ReturnMessage,
 ) -> Result<PaymentList, RunError> {
     locate_credits(client, &mut instructions).await?;
@@ -261,13 +266,15 @@ pub async fn resolve_returns(
     for (instructions, positions) in
         instructions.chunks(RECEIPT_CHUNK_LENGTH).zip(positions.chunks(RECEIPT_CHUNK_LENGTH))
     {
-        let mut receipts = fetch_credits(client, positions.to_vec()).await?;
+        let receipts = fetch_credits(client, positions.to_vec()).await?;
         for (instruction, position) in instructions.iter().zip(positions) {
-            // Another position beyond the latest block may have failed its query.
-            if !receipts.contains_key(position) {
-                receipts.extend(fetch_credits(client, vec![*position]).await?);
-            }
-            let result = match receipts.get(position) {
+            let receipt = match receipts.get(position) {
+                Some(receipt) if receipt.get_reservation_position().is_none() => {
+                    Some(receipt.clone())
+                }
+                _ => fetch_credit(ledger, *position).await?,
+            };
+            let result = match &receipt {
                 // The fetch may have brought the key change whose new key signed the credit.
                 Some(credit) => instruction.add_row(credit, &cluster.get_committee(), &mut builder),
                 None => Err(anyhow!(
@@ -289,5 +296,23 @@ async fn fetch_credits(
     match client.fetch_stored_receipts(positions).await {
         Err(ClientError::Refused(Refusal::Undecided)) => Ok(BTreeMap::new()),
         result => result,
+    }
+}
+
+/// Fetches a credit that [`fetch_credits`] has not supplied: its query has failed for another position,
+/// its remittance is pruned, or `position` is that of its reservation.
+async fn fetch_credit(
+    ledger: &ClusterLedger,
+    position: EntryPosition,
+) -> Result<Option<Receipt>, ClientError> {
+    let fetch_receipt = async {
+        let position = ledger.fetch_latest_row(position).await?.get_position();
+        ledger.client.fetch_receipt(position).await
+    };
+    match fetch_receipt.await {
+        Err(ClientError::Refused(
+            Refusal::Undecided | Refusal::TooOld | Refusal::NotAuthorized,
+        )) => Ok(None),
+        result => result.map(Some),
     }
 }

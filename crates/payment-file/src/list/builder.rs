@@ -69,7 +69,11 @@ impl ListBuilder {
         check_row(&row)?;
         self.check_payment(&row.payment)?;
         assert_eq!(cells.len(), self.cells.header.len(), "the cell counts of row and header");
-        if let Some(line) = self.reference_lines.insert(row.reference.clone(), row.line) {
+        if let Some(derivation) = &row.derivation {
+            if let Some(line) = self.reference_lines.insert(derivation.claim.clone(), row.line) {
+                bail!("line {line} returns the same credit; give each an RtrId");
+            }
+        } else if let Some(line) = self.reference_lines.insert(row.reference.clone(), row.line) {
             bail!("reference {:?} is also on line {line}", row.reference.as_str());
         }
         for cell in cells {

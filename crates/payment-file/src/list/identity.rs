@@ -152,7 +152,15 @@ impl IdentityBuilder {
         let Payment { from, to, amount, remittance } = &payment;
         self.row_digests.push(hash_value("list-row", &(&reference, from, to, amount, remittance)));
         let terms = PaymentTerms::from_date(PaymentDate::Day(self.date));
-        Row { line, payment, reference, terms, credit_return: None, document: None }
+        Row {
+            line,
+            payment,
+            reference,
+            terms,
+            credit_return: None,
+            document: None,
+            derivation: None,
+        }
     }
 
     /// Derives the reference from the payment and its number among equal ones, so sorting keeps it.
@@ -186,6 +194,7 @@ impl IdentityBuilder {
             terms,
             credit_return: None,
             document: None,
+            derivation: None,
         })
     }
 

@@ -15,6 +15,7 @@ pub(crate) use self::identity::{
     CsvIdentity, IdentityBuilder, ListId, hide_reference, normalize_text,
 };
 use crate::amount::DeclaredCurrency;
+use crate::payment::Derivation;
 
 /// What a row pays.
 #[derive(Debug, Clone, PartialEq, Eq, Hash)]
@@ -36,6 +37,8 @@ pub struct Row {
     pub credit_return: Option<Box<CreditReturn>>,
     /// The whole transaction of a message, which is sent instead of the payment's remittance.
     pub document: Option<Box<str>>,
+    /// Present for a return without `RtrId`, which may be sent under another reference.
+    pub derivation: Option<Box<Derivation>>,
 }
 
 impl Row {
@@ -48,7 +51,15 @@ impl Row {
     ) -> Self {
         let account = AccountId { bank, number: 0 };
         let payment = Payment { from: account, to: account, amount: 1, remittance: String::new() };
-        Self { line: 0, payment, reference, terms, credit_return: None, document: None }
+        Self {
+            line: 0,
+            payment,
+            reference,
+            terms,
+            credit_return: None,
+            document: None,
+            derivation: None,
+        }
     }
 
     /// Returns the text that its request carries.

@@ -7,7 +7,7 @@ use futures_util::{StreamExt, stream};
 use wulan_client::ClientError;
 use wulan_types::{Entry, EntryPosition, Height, Outcome, PaymentStatus, Rejection, StatusSubject};
 
-use super::{Ledger, RowResult, RowStatus};
+use super::{Claim, Ledger, RowResult, RowStatus};
 use crate::list::{PaymentList, Row, Source};
 
 /// A replica queues few reads of its disk.
@@ -30,6 +30,18 @@ pub(super) fn needs_resolution(result: &RowResult) -> bool {
 
 pub(super) fn has_row_content(ledger: &impl Ledger, entry: &Entry, row: &Row) -> bool {
     row.terms.content_tag.is_some_and(|tag| ledger.has_content_tag(&entry.operation, tag))
+}
+
+/// Returns whether `entry` has a content tag of the rule, and so of the tag key, that `row` gets.
+pub(super) async fn is_comparable(
+    ledger: &impl Ledger,
+    entry: &Entry,
+    row: &Row,
+) -> Result<bool, ClientError> {
+    let request = ledger.sign_request(row.create_operation(), String::new()).await?;
+    let [own_rule, first_rule] =
+        [&request.operation, &entry.operation].map(|own| own.get_content_tag().map(|tag| tag.rule));
+    Ok(own_rule == first_rule)
 }
 
 /// Reads the status of the latest payment with the reference of `row`, whatever its content.
@@ -97,6 +109,20 @@ pub(super) async fn resolve_conflict(
     status: PaymentStatus,
     min_height: Height,
 ) -> Result<RowResult, ClientError> {
+    if let Some(derivation) = &row.derivation {
+        if let Some((_, result)) = derivation.find_record(ledger, row, min_height).await? {
+            return Ok(result);
+        } else if derivation.read_claim(ledger, min_height).await? == Claim::OtherContent {
+            return Ok(create_incomparable_result());
+        } else if let PaymentStatus::Unused
+        | PaymentStatus::NeedsRenewal
+        | PaymentStatus::Conflict { .. }
+        | PaymentStatus::NotComparable = status
+        {
+            // At most the return of another bank's payment has the reference, so this one gets another.
+            return Ok(RowResult::default());
+        }
+    }
     let stated_result = RowResult::from_status(status);
     Ok(match status {
         PaymentStatus::Conflict { is_settled, .. } => {

@@ -7,8 +7,8 @@ use tokio::task::{JoinError, spawn_blocking};
 use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
-    Operation, Outcome, Parameters, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Refusal,
-    Rejection, Request, ReturnReason, StatusSubject,
+    Operation, Outcome, Parameters, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Receipt,
+    Refusal, Rejection, Request, ReturnReason, StatusSubject,
 };
 
 use crate::list::Row;
@@ -128,6 +128,18 @@ pub trait Ledger: Clone + Send + Sync + 'static {
 pub struct ClusterLedger {
     pub client: Client,
     pub cluster: Arc<Cluster>,
+}
+
+impl ClusterLedger {
+    /// Fetches the row at `position`, or its resolution if it is a reservation that has ended. The
+    /// receipt has no remittance, and the caller checks its accounts.
+    pub async fn fetch_latest_row(&self, position: EntryPosition) -> Result<Receipt, ClientError> {
+        let receipt = self.client.fetch_row_receipt(position).await?;
+        if !matches!(receipt.proof.entry.outcome, Outcome::Reserved { .. }) {
+            return Ok(receipt);
+        }
+        Ok(self.client.find_resolution(position).await?.unwrap_or(receipt))
+    }
 }
 
 impl Ledger for ClusterLedger {

@@ -1,6 +1,7 @@
 //! Pays a list through the ledger, without any file.
 
 mod added_rows;
+mod claims;
 mod conflicts;
 mod declaration;
 mod ledger;
@@ -13,6 +14,8 @@ mod single;
 mod unpaid_rows;
 
 pub(crate) use self::added_rows::find_added_rows;
+pub(crate) use self::claims::SharedReference;
+pub use self::claims::{Claim, Derivation};
 pub(crate) use self::declaration::EditedList;
 pub(crate) use self::ledger::RECEIPT_CHUNK_LENGTH;
 pub use self::ledger::{Answer, ClusterLedger, Ledger};

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 use wulan_client::ClientError;
 use wulan_types::{Height, Refusal, Rejection};
 
+use super::claims::select_reference;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::request_window::RequestWindow;
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
@@ -209,6 +210,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let reservation_sender = self.reservation_sender.clone();
         let payment = async move {
+            let row = match select_reference(&ledger, row).await {
+                Ok(row) => row,
+                Err(answer) => return Ok((Instant::now()..Instant::now(), answer)),
+            };
             let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
             let started_at = Instant::now();
             let signing = ledger.sign_request(row.create_operation(), row.get_remittance().into());

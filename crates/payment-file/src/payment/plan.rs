@@ -173,7 +173,11 @@ impl Plan {
         for (&index, status) in indexes.iter().zip(preview_statuses(ledger, &rows).await?) {
             results[index] = RowResult::from_status(status);
         }
-        let conflict_indexes = take_conflicts(list, &mut results, indexes);
+        let mut conflict_indexes = take_conflicts(list, &mut results, indexes);
+        // A real run looks for these under their other references when it sends them.
+        conflict_indexes.extend((0..results.len()).filter(|&index| {
+            list.rows[index].derivation.is_some() && results[index] == RowResult::default()
+        }));
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
         let now = jiff::Timestamp::now().as_microsecond().unsigned_abs();
         for (row, result) in list.rows.iter().zip(&mut results) {

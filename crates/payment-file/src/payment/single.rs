@@ -1,42 +1,44 @@
 //! Pays one transaction of a message, without first asking for its status.
 
 use wulan_client::ClientError;
-use wulan_types::{Entry, Height, PaymentStatus, Rejection};
+use wulan_types::{Height, PaymentStatus, Rejection};
 
+use super::claims::select_reference;
 use super::conflicts::{
-    create_incomparable_result, fetch_first_entry, has_row_content, needs_resolution,
-    read_reference_status, resolve_conflict, select_result, wait_for_result,
+    create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
+    needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
+async fn submit_row(ledger: &impl Ledger, row: &Row) -> Result<Answer, ClientError> {
+    let request = ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
+    Ok(ledger.submit_request(request).await)
+}
+
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
 pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
     for _ in 0..MAX_ROUNDS {
-        let request =
-            ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
-        let answer = ledger.submit_request(request).await;
+        let answer = match row.derivation {
+            None => submit_row(ledger, row).await?,
+            // Boxed, so that the futures of all other payments stay small.
+            Some(_) => match Box::pin(select_reference(ledger, row.clone())).await {
+                Ok(row) => submit_row(ledger, &row).await?,
+                Err(answer) => answer,
+            },
+        };
         let Some(result) = RowResult::from_answer(answer) else { continue };
         if !needs_resolution(&result) {
             return Ok(result);
         }
         let height = if let Answer::Rejected { height, .. } = answer { height } else { 0 };
         let status = ledger.read_statuses([row.create_subject()].into_iter(), height).await?[0];
-        return Ok(select_result(result, resolve_conflict(ledger, row, status, height).await?));
+        return Ok(select_result(
+            result,
+            Box::pin(resolve_conflict(ledger, row, status, height)).await?,
+        ));
     }
     Err(ClientError::Timeout)
-}
-
-/// Returns whether `entry` has a content tag of the rule, and so of the tag key, that `row` gets.
-async fn is_comparable(
-    ledger: &impl Ledger,
-    entry: &Entry,
-    row: &Row,
-) -> Result<bool, ClientError> {
-    let request = ledger.sign_request(row.create_operation(), String::new()).await?;
-    let [own_rule, first_rule] =
-        [&request.operation, &entry.operation].map(|own| own.get_content_tag().map(|tag| tag.rule));
-    Ok(own_rule == first_rule)
 }
 
 /// Returns a rejection or `None` if no copy of the transaction has settled under the reference of `row`.

@@ -1,0 +1,262 @@
+//! Finds the payment that a transaction is about, and compares it with all that the transaction states.
+
+use anyhow::Result;
+use futures_util::future::try_join_all;
+use wulan_client::ClientError;
+use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
+use wulan_payment_file::iso20022::{Original, describe_mismatch};
+use wulan_payment_file::{Ledger, RowResult};
+use wulan_types::{Entry, EntryPosition, PaymentStatus, Receipt, Refusal, StatusSubject};
+
+use super::MessageRun;
+
+const AMBIGUITY: &str = "two payments have spellings of that name; state the position";
+
+/// Why a search has no payment.
+pub(super) enum Miss {
+    /// The replicas may lag, or have pruned it.
+    Absent(Fault),
+    /// The payment that the name selects differs, but another may match.
+    OtherPayment(Fault),
+    /// The entry at the stated position differs, which no later block changes.
+    OtherEntry(Fault),
+}
+
+impl Miss {
+    pub fn into_fault(self) -> Fault {
+        let (Self::Absent(fault) | Self::OtherPayment(fault) | Self::OtherEntry(fault)) = self;
+        fault
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum PaymentKind {
+    Transfer,
+    Return,
+}
+
+pub(super) struct FoundPayment {
+    pub result: RowResult,
+    /// `None` if it is pruned or was not needed, and the ledger's record has the result.
+    pub entry: Option<(Entry, EntryPosition)>,
+    /// Whether its remittance has the stated ids.
+    pub is_confirmed: bool,
+}
+
+impl FoundPayment {
+    fn from_entry(entry: Entry, position: EntryPosition, is_confirmed: bool) -> Self {
+        Self {
+            result: RowResult::from_entry(&entry, position),
+            entry: Some((entry, position)),
+            is_confirmed,
+        }
+    }
+}
+
+impl MessageRun {
+    /// Returns whether the remittance confirms the match, or else how the entry differs.
+    async fn compare_entry(
+        &self,
+        original: &Original,
+        kind: PaymentKind,
+        entry: &Entry,
+        position: EntryPosition,
+    ) -> Result<Result<bool, Fault>> {
+        let mut result = match kind {
+            PaymentKind::Transfer => original.check_transfer(&entry.operation, position),
+            PaymentKind::Return => original.check_return(&entry.operation, position),
+        }
+        .map(|()| false);
+        if result.is_ok()
+            && entry.classify_row().is_some()
+            && original.needs_remittance(&entry.operation)
+            && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
+        {
+            result = original.check_remittance(&receipt);
+        }
+        Ok(describe_mismatch(result, position)
+            .map_err(|error| Fault::from_error(&error, UNKNOWN_ORIGINAL)))
+    }
+
+    /// Reads this bank's row at `position`, or the resolution of that reservation.
+    async fn fetch_row(
+        &self,
+        original: &Original,
+        position: EntryPosition,
+    ) -> Result<Result<Receipt, Miss>> {
+        let bank = self.service.terminal.get_bank();
+        let result =
+            self.ledger.run_search(self.ledger.select_ledger().fetch_latest_row(position)).await;
+        Ok(match result {
+            Ok(receipt) if receipt.proof.entry.has_party(bank) => Ok(receipt),
+            Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => {
+                let message = format!("this bank has no payment at {position}");
+                Err(Miss::OtherEntry(Fault::new(UNKNOWN_ORIGINAL, message)))
+            }
+            Err(error) if error.is_pruning() => {
+                Err(Miss::Absent(original.describe_absence(&error.to_string())))
+            }
+            Err(error) => return Err(error.into()),
+        })
+    }
+
+    async fn search_credit(&self, original: &Original) -> Result<Result<Receipt, Miss>> {
+        let client = &self.ledger.select_ledger().client;
+        let names = original
+            .list_references()
+            .into_iter()
+            .filter_map(|own| Some((original.payer_bank?, own)));
+        let searches = names
+            .map(|(bank, reference)| self.ledger.run_search(client.find_credit(bank, reference)));
+        let mut receipts = try_join_all(Vec::from_iter(searches)).await?.into_iter().flatten();
+        Ok(match (receipts.next(), receipts.next()) {
+            (Some(receipt), None) => Ok(*receipt),
+            (Some(_), Some(_)) => Err(Miss::OtherPayment(Fault::new("NARR", AMBIGUITY))),
+            (None, _) => Err(Miss::Absent(
+                original.describe_absence("the retained history has no such credit to this bank"),
+            )),
+        })
+    }
+
+    /// Finds the row at the stated position, or else the latest credit of that name. It also returns
+    /// whether the remittance confirms the match.
+    pub(super) async fn find_row(
+        &self,
+        original: &Original,
+        kind: PaymentKind,
+    ) -> Result<Result<(Receipt, bool), Miss>> {
+        let result = match original.position {
+            Some(position) => self.fetch_row(original, position).await?,
+            None => self.search_credit(original).await?,
+        };
+        let result = match result {
+            // A reservation may be pruned before its resolution.
+            Err(Miss::Absent(fault))
+                if original.position.is_some() && kind == PaymentKind::Transfer =>
+            {
+                match self.search_credit(original).await? {
+                    Ok(receipt)
+                        if original
+                            .check_transfer(&receipt.proof.entry.operation, receipt.get_position())
+                            .is_ok() =>
+                    {
+                        Ok(receipt)
+                    }
+                    _ => Err(Miss::Absent(fault)),
+                }
+            }
+            result => result,
+        };
+        let receipt = match result {
+            Ok(receipt) => receipt,
+            Err(miss) => return Ok(Err(miss)),
+        };
+        let comparison = self
+            .compare_entry(original, kind, &receipt.proof.entry, receipt.get_position())
+            .await?;
+        let create_miss =
+            if original.position.is_some() { Miss::OtherEntry } else { Miss::OtherPayment };
+        Ok(comparison.map(|is_confirmed| (receipt, is_confirmed)).map_err(create_miss))
+    }
+
+    /// Finds this bank's latest payment of that name, and its entry if `needs_entry`.
+    async fn search_debit(
+        &self,
+        original: &Original,
+        kind: PaymentKind,
+        needs_entry: bool,
+    ) -> Result<Result<FoundPayment, Miss>> {
+        let references = match kind {
+            PaymentKind::Transfer => original.list_references(),
+            PaymentKind::Return => original.list_id_references(),
+        };
+        let statuses = self
+            .ledger
+            .read_statuses(references.into_iter().map(StatusSubject::Reference), 0)
+            .await?;
+        let mut statuses = statuses.into_iter().filter(|&own| own != PaymentStatus::Unused);
+        let create_absence = |message| Ok(Err(Miss::Absent(original.describe_absence(message))));
+        let status = match (statuses.next(), statuses.next()) {
+            (Some(status), None) => status,
+            (Some(_), Some(_)) => {
+                return Ok(Err(Miss::OtherPayment(Fault::new("NARR", AMBIGUITY))));
+            }
+            (None, _) => {
+                return create_absence(
+                    "this bank has no such payment; to ask about a credit, add OrgnlTxRef/DbtrAgt",
+                );
+            }
+        };
+        let Some(position) = status.get_position() else {
+            return Ok(Err(Miss::Absent(Fault::new(
+                "NARR",
+                "the search of the history is inconclusive; state the position",
+            ))));
+        };
+        let recorded = FoundPayment {
+            result: RowResult::from_status(status),
+            entry: None,
+            is_confirmed: false,
+        };
+        // Only the entry has the payee's reason.
+        if !needs_entry && !original.has_details() && !recorded.result.is_released() {
+            return Ok(Ok(recorded));
+        }
+        let receipt = match status {
+            PaymentStatus::Settled(_) => self.ledger.fetch_complete_receipt(position).await?,
+            _ => None,
+        };
+        let entry = match receipt {
+            Some(receipt) => Some(receipt.proof.entry),
+            None => self.ledger.fetch_payment(position).await?,
+        };
+        // An imported verdict states no more than its record.
+        let Some(entry) = entry.filter(|own| own.operation.get_transfer().is_some()) else {
+            // A bank's transfers and returns share its references.
+            let is_identified = match original.position {
+                Some(stated) => stated == position,
+                None => {
+                    kind == PaymentKind::Transfer
+                        || (original.get_uetr(), original.payer_bank) == (None, None)
+                }
+            };
+            return if is_identified {
+                Ok(Ok(recorded))
+            } else {
+                create_absence("the payment with that id is pruned, and may be another")
+            };
+        };
+        Ok(match self.compare_entry(original, kind, &entry, position).await? {
+            Ok(is_confirmed) => Ok(FoundPayment::from_entry(entry, position, is_confirmed)),
+            Err(fault) => Err(Miss::OtherPayment(fault)),
+        })
+    }
+
+    /// Finds a debit or a credit. Without a position, a return is found only if it is this bank's.
+    pub(super) async fn find_payment(
+        &self,
+        original: &Original,
+        kind: PaymentKind,
+        needs_entry: bool,
+    ) -> Result<Result<FoundPayment, Miss>> {
+        let bank = self.service.terminal.get_bank();
+        let may_be_debit =
+            kind == PaymentKind::Return || original.payer_bank.is_none_or(|own| own == bank);
+        if original.position.is_some() || !may_be_debit {
+            match self.find_row(original, kind).await? {
+                Ok((receipt, is_confirmed)) => {
+                    let position = receipt.get_position();
+                    return Ok(Ok(FoundPayment::from_entry(
+                        receipt.proof.entry,
+                        position,
+                        is_confirmed,
+                    )));
+                }
+                // The record of a debit may outlast its block.
+                Err(Miss::Absent(_)) if may_be_debit => {}
+                Err(miss) => return Ok(Err(miss)),
+            }
+        }
+        self.search_debit(original, kind, needs_entry).await
+    }
+}

@@ -1,0 +1,213 @@
+//! camt.056 and camt.029.
+//!
+//! No query covers their records, and their route depends on the history and the directory. So only
+//! a recorded rejection is final.
+
+use anyhow::{Result, bail};
+use wulan_payment_file::iso20022::fault::{DUPLICATE, FORBIDDEN_ELEMENT, Fault, UNKNOWN_ORIGINAL};
+use wulan_payment_file::iso20022::{RecallMessage, StatusCode, TransactionStatus};
+use wulan_payment_file::{Answer, Claim, Derivation, Ledger, RowResult, RowStatus};
+use wulan_types::{
+    AccountId, Entry, EntryPosition, Height, Operation, PaymentTerms, RecallKind, Reference,
+    Rejection,
+};
+
+use super::MessageRun;
+use super::originals::{Miss, PaymentKind};
+
+const DELIVERED: TransactionStatus =
+    TransactionStatus { code: StatusCode::Delivered, reason: None, position: None };
+
+/// The sender's account, the receiver's, and the original's amount if that is known.
+type Route = (AccountId, AccountId, u64);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Purpose {
+    Deliver,
+    /// A deadline in the past lets the request show the reference's record, and deliver nothing.
+    Probe,
+    /// Like a probe, but it records a rejection if there is no record.
+    Reject,
+}
+
+/// What a request has shown of the record of its reference.
+enum RecallRecord {
+    Delivered,
+    /// A probe also gets this from a recorded rejection.
+    Undelivered,
+    /// It has another route, content or tag key, and exists at this height.
+    Other(Height),
+    Unknown(TransactionStatus),
+}
+
+fn create_pending_status(code: &str, message: &str) -> TransactionStatus {
+    TransactionStatus::from_fault(StatusCode::Pending, Fault::new(code, message))
+}
+
+fn create_duplicate_status() -> TransactionStatus {
+    create_pending_status(
+        DUPLICATE,
+        "another message with this Assgnmt/Id and original may have been delivered",
+    )
+}
+
+fn convert_answer(answer: Answer) -> Result<RecallRecord> {
+    Ok(match answer {
+        Answer::Settled { .. } => RecallRecord::Delivered,
+        Answer::Rejected { reason: Rejection::DeadlinePassed, .. } => RecallRecord::Undelivered,
+        Answer::Rejected { reason: Rejection::ReferenceConflict, height } => {
+            RecallRecord::Other(height)
+        }
+        Answer::Inconclusive(Rejection::ContentNotComparable) => RecallRecord::Other(0),
+        Answer::Rejected { reason, .. } | Answer::Inconclusive(reason) => RecallRecord::Unknown(
+            TransactionStatus::from_result(&RowResult::from_inconclusive(reason)),
+        ),
+        Answer::Refused(reason) => bail!(reason),
+        Answer::Unknown | Answer::Declined(_) => bail!("no receipt arrived before the timeout"),
+    })
+}
+
+impl MessageRun {
+    /// Returns the route, and the original's entry if the replicas have it.
+    async fn find_route(
+        &self,
+        message: &RecallMessage,
+    ) -> Result<Result<(Route, Option<(Entry, EntryPosition)>), TransactionStatus>> {
+        let is_request = message.kind == RecallKind::Request;
+        let entry = match self.find_payment(&message.original, PaymentKind::Transfer, true).await? {
+            Ok(payment) if is_request && payment.result.status != RowStatus::Settled => {
+                return Ok(Err(create_pending_status(
+                    UNKNOWN_ORIGINAL,
+                    "that payment has not settled",
+                )));
+            }
+            Ok(payment) => payment.entry,
+            Err(Miss::Absent(_))
+                if message.accounts.is_some() && (!is_request || message.is_original_expired) =>
+            {
+                None
+            }
+            Err(miss) => return Ok(Err(miss.into_status())),
+        };
+        let route = match entry.as_ref().and_then(|(own, _)| own.operation.get_transfer()) {
+            Some((payer, payee, amount)) if !is_request => Some((payee, payer, amount)),
+            route => route.or(message.accounts.map(|(from, to)| (from, to, 0))),
+        };
+        let cause = "the original is pruned, and the agents are not in the directory";
+        Ok(route
+            .map(|route| (route, entry))
+            .ok_or_else(|| create_pending_status(UNKNOWN_ORIGINAL, cause)))
+    }
+
+    async fn submit_recall(
+        &self,
+        message: &RecallMessage,
+        (from, to, amount): Route,
+        reference: &Reference,
+        purpose: Purpose,
+    ) -> Result<RecallRecord> {
+        let terms = PaymentTerms {
+            content_tag: Some(message.content_tag),
+            deadline: (purpose != Purpose::Deliver).then_some(0),
+            is_rejection_final: purpose == Purpose::Reject,
+            ..PaymentTerms::default()
+        };
+        let text = if purpose == Purpose::Deliver { &message.document } else { "" };
+        let operation = Operation::create_recall(
+            message.kind,
+            from,
+            to,
+            amount,
+            reference.clone(),
+            text.as_bytes(),
+        );
+        let request = self.ledger.sign_request(operation.with_terms(terms), text.into()).await?;
+        convert_answer(self.ledger.submit_request(request).await)
+    }
+
+    /// Returns the reference that all copies use, or the status of a message that is not to be sent.
+    async fn select_recall_reference(
+        &self,
+        message: &RecallMessage,
+        route: Route,
+        derivation: &Derivation,
+    ) -> Result<Result<Reference, TransactionStatus>> {
+        if let Claim::Reference(reference) = derivation.read_claim(&self.ledger, 0).await? {
+            return Ok(Ok(reference));
+        }
+        // Release 0.5.0 has made no claim for what it delivered.
+        match self
+            .submit_recall(message, route, derivation.get_own_reference(), Purpose::Probe)
+            .await?
+        {
+            RecallRecord::Delivered => return Ok(Err(DELIVERED)),
+            RecallRecord::Unknown(status) => return Ok(Err(status)),
+            RecallRecord::Other(height) => {
+                if let Claim::Reference(reference) =
+                    derivation.read_claim(&self.ledger, height).await?
+                {
+                    return Ok(Ok(reference));
+                } else if !derivation.is_claimed_elsewhere(&self.ledger, height).await? {
+                    return Ok(Err(create_duplicate_status()));
+                }
+            }
+            RecallRecord::Undelivered => {}
+        }
+        Ok(match derivation.claim_reference(&self.ledger).await {
+            Ok(reference) => Ok(reference),
+            Err(answer) => match convert_answer(answer)? {
+                RecallRecord::Unknown(status) => Err(status),
+                _ => Err(create_duplicate_status()),
+            },
+        })
+    }
+
+    pub(super) async fn send_recall(&self, message: RecallMessage) -> Result<TransactionStatus> {
+        let (route, entry) = match self.find_route(&message).await? {
+            Ok(found) => found,
+            Err(status) => return Ok(status),
+        };
+        let payer_bank =
+            if message.kind == RecallKind::Request { route.0.bank } else { route.1.bank };
+        let payment = entry.as_ref().map(|(entry, position)| (&entry.operation, *position));
+        let account = AccountId { bank: route.0.bank, number: 0 };
+        let derivation = message.derivation_input.create_derivation(
+            account,
+            payer_bank,
+            &message.original,
+            payment,
+        );
+        if let Some(fault) = message.fault.clone() {
+            let (purpose, code) = match fault.depends_on_state() {
+                true => (Purpose::Probe, StatusCode::Pending),
+                false => (Purpose::Reject, StatusCode::Rejected),
+            };
+            let reference = match derivation
+                .read_claim(&self.ledger, self.ledger.read_current_height().await?)
+                .await?
+            {
+                Claim::Reference(reference) => reference,
+                Claim::Unused | Claim::OtherContent => derivation.get_own_reference().clone(),
+            };
+            return Ok(match self.submit_recall(&message, route, &reference, purpose).await? {
+                RecallRecord::Delivered => DELIVERED,
+                RecallRecord::Undelivered => TransactionStatus::from_fault(code, fault),
+                RecallRecord::Other(_) => create_duplicate_status(),
+                RecallRecord::Unknown(status) => status,
+            });
+        }
+        let reference = match self.select_recall_reference(&message, route, &derivation).await? {
+            Ok(reference) => reference,
+            Err(status) => return Ok(status),
+        };
+        Ok(match self.submit_recall(&message, route, &reference, Purpose::Deliver).await? {
+            // The claim shows that a copy has the record, whatever its route, tag key or name of the original.
+            RecallRecord::Delivered | RecallRecord::Other(_) => DELIVERED,
+            RecallRecord::Undelivered => TransactionStatus::from_fault(
+                StatusCode::Rejected,
+                Fault::new(FORBIDDEN_ELEMENT, "an earlier copy was rejected; use a new Assgnmt/Id"),
+            ),
+            RecallRecord::Unknown(status) => status,
+        })
+    }
+}

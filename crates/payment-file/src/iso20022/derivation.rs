@@ -1,0 +1,158 @@
+//! The references that a return without `RtrId`, or a recall, can derive from its message's id.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use wulan_types::{
+    AccountId, BankId, ContentTag, Digest, EntryPosition, Operation, Reference, hash_value,
+};
+
+use super::Original;
+use super::content::compute_content_tag;
+use super::kind::MessageKind;
+use super::record::Record;
+use super::references::{derive_reference, find_id, is_uetr, normalize_id, parse_reference};
+use crate::payment::{Derivation, SharedReference};
+
+/// The elements that name an original.
+const NAME_PATHS: [&str; 3] = ["OrgnlUETR", "OrgnlTxId", "OrgnlClrSysRef"];
+
+/// What a message contributes to a [`Derivation`].
+#[derive(Debug, Clone)]
+pub struct DerivationInput {
+    kind: MessageKind,
+    message_id: String,
+    own_reference: Reference,
+    has_position: bool,
+    placeholder: Option<Reference>,
+    /// Equal for the transactions that differ only in [`NAME_PATHS`].
+    content_tag: ContentTag,
+}
+
+fn create_claim_reference(digest: Digest) -> Reference {
+    format!("C{}", hex::encode(&digest.0[..15])).try_into().expect("it has 31 ASCII characters")
+}
+
+impl DerivationInput {
+    /// Returns `None` for a return with an `RtrId`.
+    pub(super) fn parse_record(
+        kind: MessageKind,
+        header: &Record,
+        record: &Record,
+    ) -> Result<Option<Self>> {
+        if kind == MessageKind::Return && find_id(record, "RtrId")?.is_some() {
+            return Ok(None);
+        }
+        let mut unnamed = record.clone();
+        unnamed.fields.retain(|(path, ..)| !NAME_PATHS.contains(&&record.arena[path.clone()]));
+        Ok(Some(Self {
+            kind,
+            message_id: header.require_text(kind.get_layout().message_id)?.into(),
+            own_reference: parse_reference(kind, header, record)?,
+            has_position: record.get_id("OrgnlClrSysRef")?.parse::<EntryPosition>().is_ok(),
+            placeholder: record.get_id("RtrId")?.try_into().ok(),
+            content_tag: compute_content_tag(header, &unnamed),
+        }))
+    }
+
+    /// Lists the own reference, and then those of the other names of the original.
+    fn list_references(
+        &self,
+        name: Option<&Reference>,
+        positions: &[EntryPosition],
+    ) -> Vec<Reference> {
+        let mut spellings = Vec::from_iter(name.map(|_| (name, String::new())));
+        for position in positions {
+            spellings.push((None, position.to_string()));
+            // Beside a position, a reference derives from a UETR, but not from a `TxId`.
+            let uetr = name.filter(|own| is_uetr(own.as_str()));
+            spellings.extend(uetr.map(|_| (uetr, position.to_string())));
+        }
+        let others =
+            spellings.iter().map(|(name, text)| derive_reference(&self.message_id, *name, text));
+        let others = others.filter(|other| *other != self.own_reference);
+        [self.own_reference.clone()].into_iter().chain(others).collect()
+    }
+
+    /// Returns whether a transaction about the payment `operation` at `position` can be sent under `reference`.
+    pub(super) fn has_reference(
+        &self,
+        reference: &Reference,
+        operation: &Operation,
+        position: EntryPosition,
+    ) -> bool {
+        self.list_references(operation.get_reference(), &list_positions(operation, position))
+            .contains(reference)
+    }
+
+    /// `payment` is the original's operation and position, unless that is not found. `account` is the sender's.
+    pub fn create_derivation(
+        &self,
+        account: AccountId,
+        payer_bank: BankId,
+        original: &Original,
+        payment: Option<(&Operation, EntryPosition)>,
+    ) -> Derivation {
+        let (name, positions) = match payment {
+            Some((operation, position)) => {
+                (operation.get_reference().cloned(), list_positions(operation, position))
+            }
+            None => {
+                (original.list_references().into_iter().next(), Vec::from_iter(original.position))
+            }
+        };
+        let kind_name = self.kind.get_layout().root;
+        // A recall can be repeated after its original is pruned, so its claim prefers the name.
+        let identity = match (&name, positions.first()) {
+            (Some(name), _) if self.kind != MessageKind::Return => (Some(name), None),
+            (_, position) => (None, position),
+        };
+        let claimed = (kind_name, normalize_id(&self.message_id), payer_bank, identity);
+        let is_shared = !self.has_position && self.kind != MessageKind::Recall;
+        let shared = positions.first().filter(|_| is_shared).map(|position| SharedReference {
+            claim: create_claim_reference(hash_value(
+                "bank-claim",
+                &(kind_name, &self.own_reference),
+            )),
+            payer_bank,
+            fallback: derive_reference(&self.message_id, None, &position.to_string()),
+        });
+        Derivation {
+            account,
+            references: self.list_references(name.as_ref(), &positions),
+            claim: create_claim_reference(hash_value("spelling-claim", &claimed)),
+            content_tag: self.content_tag,
+            shared,
+            placeholder: self.placeholder.clone(),
+        }
+    }
+}
+
+/// Lists the position of a payment, and then that of its reservation.
+fn list_positions(operation: &Operation, position: EntryPosition) -> Vec<EntryPosition> {
+    [position].into_iter().chain(operation.get_resolution().map(|own| own.reservation)).collect()
+}
+
+/// Keeps two equal returns of one message from being taken for copies of each other, where one has only
+/// its credit's name and the other the position. Each item has a return's input, original and content tag.
+pub(super) fn separate_equal_returns<'a>(
+    returns: impl Iterator<Item = (&'a mut DerivationInput, &'a Original, ContentTag)>,
+) {
+    let mut groups = HashMap::<_, Vec<_>>::new();
+    for item in returns {
+        groups.entry(item.0.content_tag.digest).or_default().push(item);
+    }
+    for group in groups.values_mut() {
+        let describe_names = |original: &Original| {
+            (
+                original.position.is_some(),
+                original.get_uetr().is_some(),
+                original.get_transaction_id().is_some(),
+            )
+        };
+        let first_names = describe_names(group[0].1);
+        if group.iter().any(|(_, original, _)| describe_names(original) != first_names) {
+            group.iter_mut().for_each(|(input, _, tag)| input.content_tag = *tag);
+        }
+    }
+}

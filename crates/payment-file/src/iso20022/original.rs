@@ -1,0 +1,222 @@
+//! The payment that a return, an enquiry, an answer or a recall is about.
+//!
+//! A position selects an entry, and every other stated value must match it. Without one, the name is
+//! only a search, whose failure is never final.
+
+use anyhow::{Context, Result, bail, ensure};
+use wulan_types::{BankId, Currency, EntryPosition, Operation, Receipt, Reference};
+
+use super::Document;
+use super::MAX_ID_CHARACTERS;
+use super::fault::{Fault, MISSING_ELEMENT, UNKNOWN_ORIGINAL, WithCode};
+use super::record::Record;
+use super::references::{is_absent_id, list_id_spellings, normalize_id};
+
+const AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
+/// In the order of [`super::TransactionIds`].
+const ID_PATHS: [&str; 4] = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
+
+/// What a transaction states of its original.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Original {
+    pub position: Option<EntryPosition>,
+    pub payer_bank: Option<BankId>,
+    pub payee_bank: Option<BankId>,
+    /// Those of [`ID_PATHS`], as they are written.
+    ids: [Option<Box<str>>; 4],
+    /// Those of [`AMOUNT_PATHS`].
+    amounts: [Option<u64>; 2],
+}
+
+fn is_same_id(left: &str, right: &str) -> bool {
+    normalize_id(left) == normalize_id(right)
+}
+
+impl Original {
+    /// Other text at `position_path` than a position is the sender's own, and is ignored.
+    pub(super) fn parse_record(
+        record: &Record,
+        position_path: &str,
+        currency: Currency,
+    ) -> Result<Self> {
+        let mut original = Self {
+            position: record.find_text(position_path)?.and_then(|text| text.parse().ok()),
+            payer_bank: None,
+            payee_bank: None,
+            ids: Default::default(),
+            // One in another currency is not the ledger's amount.
+            amounts: AMOUNT_PATHS.map(|path| record.find_amount(path, currency).ok().flatten()),
+        };
+        for (id, path) in original.ids.iter_mut().zip(ID_PATHS) {
+            *id = record.find_text(path)?.filter(|text| !is_absent_id(text)).map(Box::from);
+        }
+        if original.position.is_none() && original.list_references().is_empty() {
+            let message = format!(
+                "it has none of OrgnlUETR, OrgnlTxId and {position_path}, or they are invalid"
+            );
+            bail!(Fault::new(MISSING_ELEMENT, message));
+        }
+        Ok(original)
+    }
+
+    pub fn get_uetr(&self) -> Option<&str> {
+        self.ids[3].as_deref()
+    }
+
+    pub fn get_transaction_id(&self) -> Option<&str> {
+        self.ids[2].as_deref()
+    }
+
+    /// Lists the references that a transfer of this name can have. A terminal's reference may be a
+    /// UUID in upper case, which the ledger tells from the UETR.
+    pub fn list_references(&self) -> Vec<Reference> {
+        let Some(uetr) = self.get_uetr() else { return self.list_id_references() };
+        let mut references = Vec::from_iter(
+            [&uetr.to_ascii_lowercase(), uetr].into_iter().flat_map(Reference::try_from),
+        );
+        references.dedup();
+        references
+    }
+
+    /// Lists the references that `OrgnlTxId` can stand for.
+    pub fn list_id_references(&self) -> Vec<Reference> {
+        self.get_transaction_id().map(list_id_spellings).unwrap_or_default()
+    }
+
+    /// Returns the reason of a search without a result. It denies no payment whose UETR hides its `TxId`.
+    pub fn describe_absence(&self, message: &str) -> Fault {
+        match (self.get_uetr(), self.position) {
+            (None, None) => Fault::new(
+                "NARR",
+                format_args!(
+                    "{message}; one with a UETR is found only by OrgnlUETR or its position"
+                ),
+            ),
+            _ => Fault::new(UNKNOWN_ORIGINAL, message),
+        }
+    }
+
+    /// Returns whether it states more than one id, so that only the entry shows a match.
+    pub fn has_details(&self) -> bool {
+        self.ids.iter().flatten().count() > 1
+            || self.position.is_some()
+            || self.payee_bank.is_some()
+            || self.amounts != [None; 2]
+    }
+
+    pub fn has_amount(&self, amount: u64) -> bool {
+        self.amounts.iter().flatten().all(|&own| own == amount)
+    }
+
+    fn check_banks(&self, payer_bank: BankId, payee_bank: BankId) -> Result<()> {
+        ensure!(
+            self.payer_bank.is_none_or(|own| own == payer_bank)
+                && self.payee_bank.is_none_or(|own| own == payee_bank),
+            "it is from bank {payer_bank} to bank {payee_bank}, which does not match the agents"
+        );
+        Ok(())
+    }
+
+    fn check_uetr(&self, reference: Option<&Reference>) -> Result<()> {
+        let text = reference.map_or("", Reference::as_str);
+        ensure!(
+            self.get_uetr().is_none_or(|uetr| uetr.eq_ignore_ascii_case(text)),
+            "its reference {text:?} does not match OrgnlUETR"
+        );
+        Ok(())
+    }
+
+    /// Fails unless `operation`, at `position`, is this transfer, or the resolution of its reservation.
+    pub fn check_transfer(&self, operation: &Operation, position: EntryPosition) -> Result<()> {
+        let transfer = operation.get_transfer().filter(|_| operation.get_return().is_none());
+        let (from, to, amount) = transfer.context("it is no transfer")?;
+        let reservation = operation.get_resolution().map(|own| own.reservation);
+        ensure!(
+            self.position.is_none_or(|own| own == position || Some(own) == reservation),
+            "it is not at the stated position"
+        );
+        self.check_uetr(operation.get_reference())?;
+        let reference = operation.get_reference().map_or("", Reference::as_str);
+        // A longer reference is a UETR, and only the remittance has the `TxId` beside it.
+        ensure!(
+            reference.chars().count() > MAX_ID_CHARACTERS
+                || self.get_transaction_id().is_none_or(|id| is_same_id(id, reference)),
+            "its reference {reference:?} does not match OrgnlTxId"
+        );
+        // The record of an invalid transaction has neither its payee nor its amount.
+        if from == to {
+            return Ok(());
+        }
+        self.check_banks(from.bank, to.bank)?;
+        for (path, stated) in AMOUNT_PATHS.iter().zip(self.amounts) {
+            if let Some(stated) = stated.filter(|&stated| stated != amount) {
+                bail!("it has {amount} minor units, but {path} has {stated}");
+            }
+        }
+        Ok(())
+    }
+
+    /// Fails unless `operation`, at `position`, is this return. `OrgnlTxId` is then its `RtrId`, and the
+    /// UETR and the agents are those of its credit.
+    pub fn check_return(&self, operation: &Operation, position: EntryPosition) -> Result<()> {
+        let transfer = operation.get_referenced_transfer().context("it is no return")?;
+        ensure!(
+            self.position.is_none_or(|own| own == position),
+            "it is not at the stated position"
+        );
+        ensure!(
+            self.get_transaction_id().is_none_or(|id| is_same_id(id, transfer.reference.as_str())),
+            "its reference does not match OrgnlTxId"
+        );
+        let Some(credit_return) = operation.get_return() else {
+            let is_invalid_transaction = transfer.from == transfer.to;
+            ensure!(
+                is_invalid_transaction && self.payer_bank != Some(transfer.from.bank),
+                "it is no return"
+            );
+            return Ok(());
+        };
+        self.check_uetr(credit_return.original.entry.operation.get_reference())?;
+        let amounts = [transfer.amount, credit_return.get_original_amount()];
+        ensure!(
+            self.amounts.iter().flatten().all(|own| amounts.contains(own)),
+            "it has another amount"
+        );
+        self.check_banks(transfer.to.bank, transfer.from.bank)
+    }
+
+    /// Returns whether it states an id that only the remittance of `operation` has.
+    pub fn needs_remittance(&self, operation: &Operation) -> bool {
+        let reference = operation.get_reference().map_or("", Reference::as_str);
+        self.ids[..2] != [None, None]
+            || self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference))
+    }
+
+    /// Fails if the remittance of `receipt` is a message with other ids. Returns whether it is a message.
+    pub fn check_remittance(&self, receipt: &Receipt) -> Result<bool> {
+        let text = receipt.remittance.as_ref().and_then(|own| own.get_text());
+        let Some(document) = text.and_then(|text| Document::parse_remittance(text).ok()) else {
+            return Ok(false);
+        };
+        let reference = receipt.proof.entry.operation.get_reference().map_or("", Reference::as_str);
+        for ((path, stated), actual) in ID_PATHS[..3].iter().zip(&self.ids).zip(document.read_ids())
+        {
+            let Some(stated) = stated else { continue };
+            // Hubs fill the other ids with their own where the payment had none.
+            let is_match = match *path {
+                "OrgnlTxId" => is_same_id(stated, reference),
+                _ => is_absent_id(&actual),
+            };
+            ensure!(
+                is_match || is_same_id(stated, &actual),
+                "its id {actual:?} does not match {path}"
+            );
+        }
+        Ok(true)
+    }
+}
+
+/// Names the entry that `result` has compared with an [`Original`].
+pub fn describe_mismatch<T>(result: Result<T>, position: EntryPosition) -> Result<T> {
+    result.with_context(|| format!("the payment at {position}")).with_code(UNKNOWN_ORIGINAL)
+}

@@ -1,0 +1,233 @@
+//! Selects one of the references that a return without `RtrId`, or a recall, can derive.
+//!
+//! Such a reference hashes how the message names its original, and no release may derive another. So
+//! the first delivery claims one in the ledger, with a payment that is rejected and recorded, and every
+//! copy follows that claim. A lookup alone would miss a copy that is still in flight.
+
+use wulan_client::ClientError;
+use wulan_types::{
+    AccountId, BankId, ContentTag, Height, Outcome, PaymentStatus, PaymentTerms, Reference,
+    Rejection, hash_value,
+};
+
+use super::conflicts::{
+    create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
+    read_reference_status,
+};
+use super::{Answer, Ledger, RowResult};
+use crate::list::Row;
+
+/// The references that one instruction can have.
+#[derive(Debug, Clone)]
+pub struct Derivation {
+    /// The sender's.
+    pub(crate) account: AccountId,
+    /// That of this copy, and then those of the other names of its original.
+    pub(crate) references: Vec<Reference>,
+    /// Equal for all copies. Its record states which of `references` they use.
+    pub(crate) claim: Reference,
+    /// Equal for the copies that differ only in how they name the original.
+    pub(crate) content_tag: ContentTag,
+    pub(crate) shared: Option<SharedReference>,
+    /// An `RtrId` such as `NOTPROVIDED`, which release 0.4.0 took for the reference.
+    pub(crate) placeholder: Option<Reference>,
+}
+
+/// A reference without a position, which another bank's payment of the same name derives too.
+#[derive(Debug, Clone)]
+pub(crate) struct SharedReference {
+    /// Its record states which bank's payment has the reference.
+    pub claim: Reference,
+    pub payer_bank: BankId,
+    /// The reference of the position, for any other bank's.
+    pub fallback: Reference,
+}
+
+/// What the record of [`Derivation::claim`] states.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Claim {
+    Unused,
+    Reference(Reference),
+    /// A transaction with other content has the same message id and original.
+    OtherContent,
+}
+
+fn convert_error(error: ClientError) -> Answer {
+    if let ClientError::Refused(reason) = error { Answer::Refused(reason) } else { Answer::Unknown }
+}
+
+/// Returns the height from which the ledger has the other claim that prevails over `row`, if one does.
+async fn submit_claim(ledger: &impl Ledger, row: Row) -> Result<Option<Height>, Answer> {
+    let request = ledger.sign_request(row.create_operation(), String::new()).await;
+    match ledger.submit_request(request.map_err(convert_error)?).await {
+        Answer::Rejected { reason: Rejection::ReferenceConflict, height } => Ok(Some(height)),
+        Answer::Inconclusive(Rejection::ContentNotComparable) => Ok(Some(0)),
+        Answer::Rejected { .. } => Ok(None),
+        answer => Err(answer),
+    }
+}
+
+impl Derivation {
+    pub fn get_own_reference(&self) -> &Reference {
+        &self.references[0]
+    }
+
+    /// An undated record outlasts the return window of any credit that exists.
+    fn create_row(
+        &self,
+        reference: &Reference,
+        amount: u64,
+        content_tag: Option<ContentTag>,
+    ) -> Row {
+        let terms =
+            PaymentTerms { is_rejection_final: true, content_tag, ..PaymentTerms::default() };
+        let mut row = Row::create_unpayable(self.account.bank, reference.clone(), terms);
+        (row.payment.from, row.payment.to, row.payment.amount) =
+            (self.account, self.account, amount);
+        row
+    }
+
+    /// The amount identifies `reference`.
+    fn create_claim(&self, reference: &Reference) -> Row {
+        let [a, b, c, d, ..] = hash_value("claimed-reference", reference).0;
+        self.create_row(
+            &self.claim,
+            u64::from(u32::from_le_bytes([a, b, c, d])) + 1,
+            Some(self.content_tag),
+        )
+    }
+
+    fn create_bank_claim(&self, shared: &SharedReference) -> Row {
+        self.create_row(&shared.claim, usize::from(shared.payer_bank) as u64 + 1, None)
+    }
+
+    pub async fn read_claim(
+        &self,
+        ledger: &impl Ledger,
+        min_height: Height,
+    ) -> Result<Claim, ClientError> {
+        let subjects = Vec::from_iter(
+            self.references.iter().map(|own| self.create_claim(own).create_subject()),
+        );
+        let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+        let index = statuses.iter().position(|own| matches!(own, PaymentStatus::Rejected { .. }));
+        Ok(match index {
+            Some(index) => Claim::Reference(self.references[index].clone()),
+            None if statuses.contains(&PaymentStatus::Unused) => Claim::Unused,
+            None => Claim::OtherContent,
+        })
+    }
+
+    /// Returns whether the own reference is claimed for another bank's payment.
+    pub async fn is_claimed_elsewhere(
+        &self,
+        ledger: &impl Ledger,
+        min_height: Height,
+    ) -> Result<bool, ClientError> {
+        let Some(shared) = &self.shared else { return Ok(false) };
+        let subjects = [self.create_bank_claim(shared).create_subject()].into_iter();
+        Ok(matches!(
+            ledger.read_statuses(subjects, min_height).await?[0],
+            PaymentStatus::Conflict { .. }
+        ))
+    }
+
+    /// Returns the reference of all copies, or the answer to a claim that has failed.
+    pub async fn claim_reference(&self, ledger: &impl Ledger) -> Result<Reference, Answer> {
+        let reference = match &self.shared {
+            Some(shared)
+                if submit_claim(ledger, self.create_bank_claim(shared)).await?.is_some() =>
+            {
+                &shared.fallback
+            }
+            _ => self.get_own_reference(),
+        };
+        let Some(height) = submit_claim(ledger, self.create_claim(reference)).await? else {
+            return Ok(reference.clone());
+        };
+        match self.read_claim(ledger, height).await.map_err(convert_error)? {
+            Claim::Reference(reference) => Ok(reference),
+            Claim::Unused | Claim::OtherContent => {
+                Err(Answer::Inconclusive(Rejection::ContentNotComparable))
+            }
+        }
+    }
+
+    /// Finds a record that decides the return of `row`, and returns its reference and that result.
+    /// An earlier release has made no claim, so it looks at every reference.
+    pub(super) async fn find_record(
+        &self,
+        ledger: &impl Ledger,
+        row: &Row,
+        min_height: Height,
+    ) -> Result<Option<(Reference, RowResult)>, ClientError> {
+        let references = self.references.iter().chain(&self.placeholder);
+        let probes = Vec::from_iter(references.map(|own| self.create_row(own, 1, None)));
+        let statuses =
+            ledger.read_statuses(probes.iter().map(Row::create_subject), min_height).await?;
+        let (mut found, conflict) = (None, RowResult::from_rejection(Rejection::ReferenceConflict));
+        for (probe, _) in
+            probes.iter().zip(statuses).filter(|(_, own)| *own != PaymentStatus::Unused)
+        {
+            let (reference, status) =
+                (&probe.reference, read_reference_status(ledger, probe, min_height).await?);
+            let height = status.get_position().map_or(min_height, |own| own.height.max(min_height));
+            let first = fetch_first_entry(ledger, status).await?;
+            let (is_own, is_placeholder) = (
+                reference == self.get_own_reference(),
+                self.placeholder.as_ref() == Some(reference),
+            );
+            let credit = row.credit_return.as_ref().map(|own| own.get_original_position());
+            let result = match &first {
+                Some((entry, position)) if has_row_content(ledger, entry, row) => {
+                    return Ok(Some((reference.clone(), RowResult::from_entry(entry, *position))));
+                }
+                Some((entry, position))
+                    if entry.operation.get_return().map(|own| own.get_original_position())
+                        == credit =>
+                {
+                    if self.read_claim(ledger, height).await? == Claim::Reference(reference.clone())
+                    {
+                        return Ok(Some((
+                            reference.clone(),
+                            RowResult::from_entry(entry, *position),
+                        )));
+                    }
+                    let has_amount = entry
+                        .operation
+                        .get_transfer()
+                        .is_some_and(|(.., own)| own == row.payment.amount);
+                    match (is_placeholder, has_amount) {
+                        // Returns with a placeholder are distinct, unless all shows that they are copies.
+                        (true, _) if !has_amount || entry.outcome != Outcome::Settled => continue,
+                        (_, true) => create_incomparable_result(),
+                        (_, false) => conflict,
+                    }
+                }
+                _ if is_own && self.is_claimed_elsewhere(ledger, height).await? => continue,
+                Some((entry, _)) if is_own && is_comparable(ledger, entry, row).await? => conflict,
+                Some(_) if !is_own => continue,
+                _ => create_incomparable_result(),
+            };
+            if found.as_ref().is_none_or(|(_, earlier)| *earlier == conflict) {
+                found = Some((reference.clone(), result));
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// Returns `row` under the reference that all its copies use, or the answer that prevents its request.
+pub(super) async fn select_reference(ledger: &impl Ledger, mut row: Row) -> Result<Row, Answer> {
+    let Some(derivation) = row.derivation.take() else { return Ok(row) };
+    row.reference = match derivation.find_record(ledger, &row, 0).await.map_err(convert_error)? {
+        // The request moves nothing, and renews that record.
+        Some((reference, result)) if result != create_incomparable_result() => reference,
+        Some(_) => return Err(Answer::Inconclusive(Rejection::ContentNotComparable)),
+        None => derivation.claim_reference(ledger).await?,
+    };
+    if let Some(credit_return) = &mut row.credit_return {
+        credit_return.transfer.reference = row.reference.clone();
+    }
+    Ok(row)
+}
