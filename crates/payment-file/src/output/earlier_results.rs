@@ -23,7 +23,7 @@ pub(super) fn fold_text(text: &str) -> String {
     normalize_text(text).to_lowercase().replace(|symbol: char| !symbol.is_alphanumeric(), "")
 }
 
-/// Keeps only a failure to read. Other errors mean that the text is no table of results.
+/// Keeps only a failure to read. Other errors mean that the text is not well-formed.
 fn ignore_syntax_error<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is::<io::Error>() => Err(error),
@@ -55,9 +55,8 @@ impl EarlierResults {
         sheet.allow_escaped_rows();
         let (row, list_id) = Default::default();
         let mut results = Self { sheet, row, list_id, date: modified_date };
-        if !results.read_next_row()? {
-            return Ok(None);
-        }
+        // Without a readable row, the results name no input and no list.
+        ignore_syntax_error(results.read_next_row())?;
         results.list_id = results.get_cell(results.find_result_column(LIST_COLUMN)).into();
         let date = parse_date(results.get_cell(results.find_result_column(DATE_COLUMN)));
         results.date = date.unwrap_or(modified_date);
@@ -65,7 +64,7 @@ impl EarlierResults {
     }
 
     pub fn read_next_row(&mut self) -> Result<bool> {
-        Ok(ignore_syntax_error(self.sheet.read_filled_row(&mut self.row))? == Some(true))
+        self.sheet.read_filled_row(&mut self.row)
     }
 
     pub fn find_input_column(&self, name: &str) -> Option<usize> {

@@ -30,13 +30,15 @@ pub fn create_output_file(directory: &Path, input_path: &Path) -> io::Result<Nam
     // Others could open this file before it has the right group, so it only shows the umask.
     let probe = create_file(PRIVATE_MODE | input.mode() & 0o066)?;
     let (metadata, acl) = (probe.as_file().metadata()?, read_acl(probe.path()));
-    if acl != read_acl(input_path) {
+    let (group_bits, other_bits) = (input.mode() >> 3 & 0o006, input.mode() & 0o006);
+    let (input_acl, is_group_privileged) = (read_acl(input_path), group_bits & !other_bits != 0);
+    if acl != input_acl && (input_acl.is_some() || is_group_privileged) {
         return Ok(file);
     }
     let mut mode = metadata.mode() & 0o666;
     if metadata.gid() != input.gid() && fchown(&file, None, Some(input.gid())).is_err() {
         // A member of either group may be one of the other users of the other file.
-        let common_bits = input.mode() & input.mode() >> 3 & 0o006;
+        let common_bits = group_bits & other_bits;
         mode &= PRIVATE_MODE | common_bits << 3 | common_bits;
     }
     // A file system without modes refuses this, and gives every file the same access.

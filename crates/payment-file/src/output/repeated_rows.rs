@@ -124,11 +124,12 @@ pub(super) fn check_repeated_rows(
     repeated_lists: &[String],
 ) -> Result<()> {
     let mut comparison = Comparison::new(&plan.list, identity);
+    let has_offered_references = identity.is_offered && !identity.has_derived_references;
     visit_results(paths, |path, results| {
         let has_same_date = results.date == identity.declaration.date;
         let is_related = match has_same_date {
             // Offered rows have references that follow from their original list, which has their date.
-            true => !identity.is_offered && results.list_id != escape_cell(&identity.id.0),
+            true => !has_offered_references && results.list_id != escape_cell(&identity.id.0),
             false => results.has_id_of(identity),
         };
         if !is_related {

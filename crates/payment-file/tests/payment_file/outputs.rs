@@ -87,3 +87,30 @@ async fn the_outputs_have_the_group_of_their_file() {
         assert_eq!((metadata.gid(), metadata.mode() & 0o037), (own_group + 1, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_mask_of_an_access_control_list_does_not_become_the_access_of_a_group() {
+    let (harness, text) = (Harness::new(), add_titles("wages", TABLE));
+    fs::write(harness.get_path("input"), "").unwrap();
+    // The tags of the owner, user 1234, the group, the mask and the others, each with its access.
+    let entries = [
+        (1u16, 6u16, u32::MAX),
+        (2, 4, 1_234),
+        (4, 0, u32::MAX),
+        (16, 4, u32::MAX),
+        (32, 0, u32::MAX),
+    ];
+    let mut acl = 2u32.to_le_bytes().to_vec();
+    for (tag, access, id) in entries {
+        acl.extend([&tag.to_le_bytes()[..], &access.to_le_bytes(), &id.to_le_bytes()].concat());
+    }
+    let (name, flags) = ("system.posix_acl_access", rustix::fs::XattrFlags::empty());
+    if let Err(error) = rustix::fs::setxattr(harness.get_path("input"), name, &acl, flags) {
+        return eprintln!(
+            "skipped, because the file system refuses an access control list: {error}"
+        );
+    }
+    harness.pay_text(&text).await;
+    let get_mode = |name| harness.get_path(name).metadata().unwrap().mode() & 0o777;
+    assert_eq!(["input", "input.results.csv"].map(get_mode), [0o640, 0o600]);
+}

@@ -209,3 +209,15 @@ async fn a_refused_edit_offers_its_added_rows_once() {
         assert_eq!(harness.ledger.compute_paid_total(), 330);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn results_that_a_spreadsheet_has_made_unreadable_stop_a_related_list() {
+    let (harness, table) = (Harness::new(), DERIVED.replace("wages B", "café"));
+    harness.pay_text(&add_titles("wages", &table)).await;
+    let results = harness.read_output("results.csv").unwrap().replace('\u{feff}', "");
+    let latin_1_bytes = Vec::from_iter(results.chars().map(|symbol| symbol as u8));
+    fs::write(harness.get_path("input.results.csv"), latin_1_bytes).unwrap();
+    let result = harness.pay_text(&add_titles("wages-2", &table.replace(",10,", ",11,"))).await;
+    assert!(result.contains("input.results.1.csv: line 3 is not UTF-8"), "{result}");
+    assert_eq!(harness.ledger.compute_paid_total(), 30);
+}
