@@ -13,7 +13,7 @@ use wulan_types::{CertifiedChange, CertifiedCurrency, Digest, KeyHistory, Partic
 pub struct ChangeFileError {
     action: &'static str,
     path: PathBuf,
-    cause: io::Error,
+    pub cause: io::Error,
 }
 
 /// The path of a file of key changes. A missing file holds none.

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use wulan_client::ChangeFile;
 
 use wulan_storage::Storage;
+use wulan_storage::file_system::{FileSystem, OsFileSystem, is_descriptor_error};
 use wulan_types::KeyHistory;
 
 use crate::Home;
@@ -41,7 +42,15 @@ impl KeyChangeHandler {
     pub fn store_history(&mut self, history: &Arc<KeyHistory>) {
         // The wait may end between a failed write and a later read of this flag.
         let awaits_space = self.storage.awaits_space();
-        self.unstored_history = match self.stored_file.store_history(history) {
+        let result = loop {
+            match self.stored_file.store_history(history) {
+                Err(error) if is_descriptor_error(&error.cause) => {
+                    OsFileSystem.wait_for_descriptor()
+                }
+                result => break result,
+            }
+        };
+        self.unstored_history = match result {
             Ok(()) => None,
             Err(_) if awaits_space => Some(history.clone()),
             Err(error) => stop_after_failed_write("a write failed", error),

@@ -7,6 +7,8 @@ use wulan_types::{Digest, ReplicaId};
 
 use crate::FORMAT_VERSION;
 
+use crate::file_system::{DESCRIPTOR_ERROR_KIND, is_descriptor_error};
+
 /// Why storage cannot be opened, written or read.
 #[derive(Debug, thiserror::Error)]
 pub enum StorageError {
@@ -50,7 +52,9 @@ impl<T, E: Into<io::Error>> PathContext<T> for Result<T, E> {
     fn with_path(self, path: &Path) -> io::Result<T> {
         self.map_err(|error| {
             let error = error.into();
-            io::Error::new(error.kind(), format!("{}: {error}", path.display()))
+            let kind =
+                if is_descriptor_error(&error) { DESCRIPTOR_ERROR_KIND } else { error.kind() };
+            io::Error::new(kind, format!("{}: {error}", path.display()))
         })
     }
 }

@@ -6,14 +6,18 @@
 
 mod operations;
 mod os;
+mod retrying;
 mod simulated;
 
 use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 pub use operations::{AtomicFile, allow_missing, is_space_error};
 pub use os::OsFileSystem;
 pub use os::restrict_permissions;
+pub use retrying::is_descriptor_error;
+pub(crate) use retrying::{DESCRIPTOR_ERROR_KIND, RetryingFileSystem};
 pub use simulated::{Damage, SimulatedFileSystem};
 
 /// The alignment of the buffers, offsets and lengths of direct writes.
@@ -67,6 +71,14 @@ pub trait FileSystem: Send + Sync {
     /// Returns how many threads one operation may use. With 1 it starts none, so its calls have a
     /// deterministic order.
     fn get_max_thread_count(&self) -> usize;
+    /// Pauses after an error that satisfies [`is_descriptor_error`], before the next attempt.
+    fn wait_for_descriptor(&self) {
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    /// Returns the same files for a caller that prefers an error to that wait, if this one waits.
+    fn get_without_retries(&self) -> Option<Arc<dyn FileSystem>> {
+        None
+    }
 }
 
 /// An open file. It stays usable after its name is removed.

@@ -11,6 +11,9 @@ use super::segment::{DiskSource, Segment, SegmentFile};
 use crate::file_system::{AtomicFile, allow_missing};
 use crate::layout::Layout;
 
+/// That of a complete `.blocks` file while its `.share` file gets its name.
+const STAGED_EXTENSION: &str = "staged";
+
 /// A `.blocks` file and its `.share` file. Segments sort before fragments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct FilePair {
@@ -76,6 +79,28 @@ impl FilePair {
         layout.file_system.create_atomic_file(&path)
     }
 
+    /// Durably names both files. The `.blocks` file appears last, so a process that lists it finds
+    /// both. It is staged first, so a crash in between does not look like its loss.
+    pub fn commit_files(
+        &self,
+        layout: &Layout,
+        blocks_file: AtomicFile,
+        share_file: AtomicFile,
+    ) -> io::Result<()> {
+        let (file_system, path) = (&layout.file_system, self.get_path(layout, SegmentFile::Blocks));
+        let staged_path = path.with_extension(STAGED_EXTENSION);
+        let share_path = self.get_path(layout, SegmentFile::Share);
+        let result = blocks_file
+            .commit_file_as(&staged_path)
+            .and_then(|()| share_file.commit_file_as(&share_path));
+        if result.is_err() && !file_system.has_entry(&share_path)? {
+            allow_missing(file_system.remove_file(&staged_path))?;
+        }
+        result?;
+        file_system.rename_file(&staged_path, &path)?;
+        file_system.sync_parent(&path)
+    }
+
     pub fn measure_lengths(&self, layout: &Layout) -> io::Result<FileLengths> {
         let [blocks, share] = SegmentFile::REQUIRED
             .map(|file| layout.file_system.get_file_length(&self.get_path(layout, file)));
@@ -88,6 +113,18 @@ impl FilePair {
         ([self.get_damage_marker_path(layout)].iter().chain(&paths))
             .try_for_each(|path| allow_missing(layout.file_system.remove_file(path)).map(drop))
     }
+}
+
+/// Completes the pair of a staged file if only its `.blocks` file is absent, and else deletes it.
+fn resolve_staged_file(layout: &Layout, staged_path: &Path) -> io::Result<()> {
+    let file_system = &layout.file_system;
+    let [blocks_path, share_path] =
+        SegmentFile::REQUIRED.map(|file| staged_path.with_extension(file.get_extension()));
+    if file_system.has_entry(&share_path)? && !file_system.has_entry(&blocks_path)? {
+        wulan_types::mark_coverage("staged_file_completes_its_pair", true);
+        return file_system.rename_file(staged_path, &blocks_path);
+    }
+    file_system.remove_file(staged_path)
 }
 
 /// Lists the entries of `directory`. With `is_recovering`, it deletes unfinished files, and syncs
@@ -105,6 +142,8 @@ pub(super) fn list_committed_files(
         .partition(|path| path.extension() == Some(AtomicFile::TEMPORARY_EXTENSION.as_ref()));
     if is_recovering {
         temporary_paths.iter().try_for_each(|path| file_system.remove_file(path))?;
+        (paths.iter().filter(|path| path.extension() == Some(STAGED_EXTENSION.as_ref())))
+            .try_for_each(|path| resolve_staged_file(layout, path))?;
         file_system.sync_directory(directory)?;
     }
     Ok(paths)

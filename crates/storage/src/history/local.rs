@@ -198,8 +198,14 @@ impl History {
         let mut readers = cache.readers.lock();
         let index = readers.iter().position(|(own, _)| *own == pair);
         let (_, reader) = index.and_then(|index| readers.remove(index)).unwrap_or_else(|| {
-            let reader =
-                SegmentReader::new(pair.open_source(&self.layout), self.cluster_id, segment);
+            // A terminal or a peer asks another member, instead of waiting for a descriptor.
+            let mut layout = self.layout.clone();
+            if let Some(file_system) =
+                layout.file_system.get_without_retries().filter(|_| !cache.is_for_scan)
+            {
+                layout.file_system = file_system;
+            }
+            let reader = SegmentReader::new(pair.open_source(&layout), self.cluster_id, segment);
             (pair, Arc::new(if cache.is_for_scan { reader.with_read_ahead() } else { reader }))
         });
         if readers.len() == MAX_OPEN_READERS {

@@ -68,9 +68,7 @@ impl History {
             )));
         }
         let lengths = [blocks_file.get_length(), share_file.get_length()];
-        // A segment's `.blocks` file appears last, so another process that lists it finds both.
-        share_file.commit_file_as(&pair.get_path(&self.layout, SegmentFile::Share))?;
-        blocks_file.commit_file_as(&pair.get_path(&self.layout, SegmentFile::Blocks))?;
+        pair.commit_files(&self.layout, blocks_file, share_file)?;
         self.layout.file_system.remove_file(&pair.get_damage_marker_path(&self.layout)).ok();
         let mut catalog = self.catalog.lock();
         catalog.add_files(pair);

@@ -17,7 +17,9 @@ use super::tracker::Tracker;
 use super::writer::{LogOpener, LogWriter};
 use super::{Log, SteppedLog};
 use crate::error::PathContext;
-use crate::file_system::{FileSystem, OpenMode, OsFileSystem, restrict_permissions};
+use crate::file_system::{
+    FileSystem, OpenMode, OsFileSystem, RetryingFileSystem, restrict_permissions,
+};
 use crate::frame::{FrameGroup, FrameKind};
 use crate::layout::{Layout, Location, LogFileId};
 use crate::log_damage::LogDamage;
@@ -36,6 +38,7 @@ pub struct ReplaySummary {
 /// An open data directory whose log does not run yet.
 pub struct Recovery {
     storage: Arc<Storage>,
+    retrying_file_system: Arc<RetryingFileSystem>,
     snapshot: Option<SnapshotCertificate>,
     replay_file: LogFileId,
     is_snapshot_lost: bool,
@@ -87,6 +90,8 @@ impl Recovery {
     ) -> Result<Self, StorageError> {
         config.validate_values()?;
         let root = data_directory.to_path_buf();
+        let retrying_file_system = RetryingFileSystem::new(file_system);
+        let file_system: Arc<dyn FileSystem> = retrying_file_system.clone();
         let lock_file = file_system.open_file(&root.join("lock"), OpenMode::Create)?;
         lock_file.acquire_lock().map_err(|error| match error.kind() {
             io::ErrorKind::WouldBlock => StorageError::Locked(root.clone()),
@@ -110,6 +115,7 @@ impl Recovery {
             is_snapshot_lost: snapshot.is_none() && !manifest.snapshots.is_empty(),
             snapshot: snapshot.map(|(_, certificate)| certificate),
             storage,
+            retrying_file_system,
             marker,
             replay: None,
         })
@@ -160,6 +166,7 @@ impl Recovery {
             file.write_all_at(bytes, end_offset - bytes.len() as u64)?;
             file.sync_data()?;
         }
+        self.retrying_file_system.enable_retries();
         let (tracker, marker) = (std::mem::take(&mut replay.tracker), self.marker.take());
         let defers_rejoin = replay.is_only_behind_marker;
         let open_writer = move || {

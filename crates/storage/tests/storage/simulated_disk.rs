@@ -112,7 +112,11 @@ fn no_synced_block_is_lost_wherever_the_process_or_the_power_fails() {
                 process.append_blocks(&chain, &blocks[..end], &mut synced_height).unwrap();
             }
             disk.lose_power(loss_probability);
-            let Process { store, is_damaged, .. } = Process::start(&disk).unwrap();
+            let Process { store, is_damaged, mut log } = Process::start(&disk).unwrap();
+            while log.run_background_step(0).unwrap() {}
+            let mut paths = disk.list_files(Path::new("/data")).into_iter();
+            let marker = paths.find(|path| path.extension().is_some_and(|own| own == "damaged"));
+            assert_eq!(marker, None, "after {change_count} changes");
             let watermark = *store.get_heights().start();
             assert!(
                 !is_damaged && watermark <= SEGMENT_HEIGHTS + 1,
@@ -125,6 +129,18 @@ fn no_synced_block_is_lost_wherever_the_process_or_the_power_fails() {
             }
         }
     }
+}
+
+#[test]
+fn running_storage_outlasts_a_lack_of_descriptors() {
+    let (chain, disk, mut synced_height) = (Chain::new(0), create_disk(0), 0);
+    let blocks = Vec::from_iter((1..=LAST_HEIGHT).map(|height| chain.create_block(height)));
+    let mut process = Process::start(&disk).unwrap();
+    disk.set_open_error_fraction(1.0);
+    process.append_blocks(&chain, &blocks, &mut synced_height).unwrap();
+    assert!(disk.get_injected_error_count() > 50 && process.store.list_gaps().damaged.is_empty());
+    drop(process);
+    assert!(Process::start(&disk).is_err(), "a start must fail with its error");
 }
 
 #[test]

@@ -110,6 +110,12 @@ impl SimulatedFileSystem {
         self.0.lock().injected_error_count
     }
 
+    /// Counts those of them that failed in a write, a sync or a read, not for lack of a descriptor.
+    pub fn get_disk_error_count(&self) -> u64 {
+        let volume = self.0.lock();
+        volume.injected_error_count - volume.open_error_count
+    }
+
     pub fn get_used_bytes(&self) -> u64 {
         self.0.lock().tree.get_used_bytes()
     }

@@ -46,6 +46,10 @@ struct Volume {
     open_error_fraction: f64,
     read_error_fraction: f64,
     injected_error_count: u64,
+    /// Those of them that lacked only a descriptor.
+    open_error_count: u64,
+    /// Whether a caller has waited for one since the latest open.
+    has_free_descriptor: bool,
 }
 
 impl Volume {
@@ -68,6 +72,14 @@ impl Volume {
     fn sample_error(&mut self, probability: f64, error: Errno) -> io::Result<()> {
         let is_failing = probability > 0.0 && self.rng.random_bool(probability);
         self.inject_error_if(is_failing, error)
+    }
+
+    fn take_descriptor(&mut self) -> io::Result<()> {
+        if std::mem::take(&mut self.has_free_descriptor) {
+            return Ok(());
+        }
+        self.sample_error(self.open_error_fraction, Errno::MFILE)
+            .inspect_err(|_| self.open_error_count += 1)
     }
 
     fn count_change(&mut self, path: &Path) -> io::Result<()> {
@@ -96,6 +108,8 @@ impl SimulatedFileSystem {
             open_error_fraction: 0.0,
             read_error_fraction: 0.0,
             injected_error_count: 0,
+            open_error_count: 0,
+            has_free_descriptor: false,
         })))
     }
 
@@ -124,7 +138,7 @@ impl SimulatedFileSystem {
 impl FileSystem for SimulatedFileSystem {
     fn open_file(&self, path: &Path, mode: OpenMode) -> io::Result<Box<dyn File>> {
         let (inode, process_number) = self.access_volume(path, |volume| {
-            volume.sample_error(volume.open_error_fraction, Errno::MFILE)?;
+            volume.take_descriptor()?;
             let inode = match volume.tree.find_inode(path) {
                 Err(Errno::NOENT) if mode == OpenMode::Create => {
                     volume.count_change(path)?;
@@ -170,7 +184,7 @@ impl FileSystem for SimulatedFileSystem {
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<PathBuf>> {
         self.access_volume(path, |volume| {
-            volume.sample_error(volume.open_error_fraction, Errno::MFILE)?;
+            volume.take_descriptor()?;
             let entries = volume.tree.get_entries(volume.tree.find_inode(path)?)?;
             Ok(entries.keys().map(|name| path.join(name)).collect())
         })
@@ -191,6 +205,11 @@ impl FileSystem for SimulatedFileSystem {
         self.access_volume(path, |volume| {
             Ok(DiskSpace { free_bytes: volume.get_free_bytes(), total_bytes: volume.total_bytes })
         })
+    }
+
+    /// No time passes within a call, so the wait ends at once with a descriptor.
+    fn wait_for_descriptor(&self) {
+        self.0.lock().has_free_descriptor = true;
     }
 
     fn get_max_thread_count(&self) -> usize {
