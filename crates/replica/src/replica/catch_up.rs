@@ -68,16 +68,17 @@ impl Replica {
             .get_committed_cut(context, state.configuration.epoch, state.slot + 1)
             .is_some();
         let is_certified = state.height == self.certifier.certified_height;
-        // Only batches are missing, and a download would bypass their senders' windows.
-        if has_next_cut && is_certified && !self.is_behind {
+        let lag = context.peers.measure_lag(context.now, self.certifier.certified_height);
+        let round_trip = context.environment.get_quorum_round_trip();
+        // Only batches are missing, and a download would bypass their senders' windows. After a
+        // fetch from the lanes has had its time, the peers may have evicted them.
+        let awaits_lanes = has_next_cut && lag <= EXCLUSION_MARGIN + 2 * round_trip;
+        if awaits_lanes && is_certified && !self.is_behind {
             return;
         }
         // Faulty members can let only some replicas commit. The others must follow within a view's
         // timeout, or those ahead replace a correct leader that is behind.
-        let is_excluded = context.peers.measure_lag(context.now, self.certifier.certified_height)
-            > EXCLUSION_MARGIN + context.environment.get_quorum_round_trip()
-            && is_certified
-            && !has_next_cut;
+        let is_excluded = lag > EXCLUSION_MARGIN + round_trip && is_certified;
         let is_epoch_retired = context.key_history.find_change_header(first_height).is_some();
         let needs_latest = self.is_behind
             || context.is_observer()

@@ -10,7 +10,7 @@ use wulan_types::{
 };
 
 use super::block::{BatchState, DownloadedBlock};
-use super::requests::{choose_peer, send_request};
+use super::requests::{choose_peer, remove_unresponsive_peers, send_request};
 use super::tags::{BlockTag, FetchKind, FetchTag, Purpose};
 use super::{HeaderChain, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
@@ -291,11 +291,10 @@ impl Downloader {
         while let Some(&(height, ..)) = missing.peek()
             && let peers =
                 context.peers.select_peers(|peer| peer.progress.certified_height >= height)
-            && let Some(peer) = choose_peer(
-                context,
-                kind,
-                context.fetches.select_ready_peers(kind, peers.subtract(self.reserved_peers)),
-            )
+            && let peers =
+                remove_unresponsive_peers(context, kind, peers.subtract(self.reserved_peers))
+            && let Some(peer) =
+                choose_peer(context, kind, context.fetches.select_ready_peers(kind, peers))
         {
             let count = (context.fetches.get_request_bytes(kind, peer) / batch_bytes)
                 .clamp(1, MAX_ITEM_COUNT);

@@ -53,6 +53,33 @@ pub(crate) fn rank_peer(context: &Context, peer: ReplicaId) -> (bool, u32) {
     (context.fetches.peers[peer].reliability < 0, delay_class + load_penalty)
 }
 
+/// Returns the peers that have not answered a request of `kind` which timed out. `reliability` does
+/// not show them, since the lanes' fetcher also lowers it for a peer that has evicted a batch.
+fn select_unresponsive_peers(context: &Context, kind: FetchKind) -> ReplicaSet {
+    let requests = context.fetches.timed_out.values();
+    requests.filter(|own| own.tag.get_kind() == Some(kind)).map(|own| own.peer).collect()
+}
+
+/// Returns `peers` without the unresponsive ones, unless no other serves requests of `kind`. Waiting
+/// for a full window costs far less than a timeout.
+pub(super) fn remove_unresponsive_peers(
+    context: &Context,
+    kind: FetchKind,
+    peers: ReplicaSet,
+) -> ReplicaSet {
+    let responsive = peers.subtract(select_unresponsive_peers(context, kind));
+    let is_serving = |peer| {
+        peer != context.keyring.own_id
+            && context.is_peer_live(peer)
+            && context
+                .fetches
+                .backoffs
+                .get(&(kind, peer))
+                .is_none_or(|own| own.level < TIMEOUT_WEIGHT)
+    };
+    if responsive.list_members().any(is_serving) { responsive } else { peers }
+}
+
 /// Returns the live one of `peers` to ask next. All that rank as well as the median peer take
 /// turns, or faulty ones that answer at once with one item would get every request.
 pub(super) fn choose_peer(
@@ -78,6 +105,7 @@ pub(super) fn choose_peer(
         ranks.sort_unstable();
         ranks[ranks.len() / 2]
     });
+    let unresponsive = LazyCell::new(|| select_unresponsive_peers(context, kind));
     candidates.min_by_key(|&peer| {
         let rank @ (has_timed_out, _) = rank_peer(context, peer);
         wulan_types::mark_coverage(
@@ -86,6 +114,7 @@ pub(super) fn choose_peer(
         );
         (
             find_backoff(peer).map(|backoff| backoff.failed_at),
+            unresponsive.contains(peer),
             rank.max(*median_rank),
             scheduler.peers[peer].request_number,
             peer.wrapping_sub(own_id),
