@@ -16,6 +16,8 @@ use crate::summary::convert_to_seconds;
 
 /// The time for the start-up, and for all stages after the last phase.
 pub const PROGRESS_TIMEOUT: Micros = 60 * SECOND;
+/// Replicas that became ready late must stay so for as long again, up to this time.
+const MAX_CONFIRMATION_TIME: Micros = 5 * SECOND;
 const MAX_LOOKUP_COUNT: usize = 6;
 
 fn describe_status(status: &ReplicaStatus) -> String {
@@ -32,6 +34,10 @@ fn describe_status(status: &ReplicaStatus) -> String {
 pub(super) struct Progress {
     /// From the healing until the progress check passed.
     pub recovery_time: Option<Micros>,
+    /// From the healing until the start of the period in which all correct replicas have been ready.
+    ready_since: Option<Micros>,
+    /// The time from `recovery_time` until that period was long enough.
+    pub confirmation_time: Micros,
     /// The longest time that a request took on the stable network.
     pub slowest_settlement: Micros,
 }
@@ -64,10 +70,17 @@ impl Progress {
         let failing_machine = (world.machines.iter())
             .find(|own| own.process.is_none() && own.stop_count == 0 && !own.stop_cause.is_empty())
             .map(|own| format!("replica {} stops for {}", own.id, own.stop_cause));
-        let is_settled = open_count == 0
-            && failing_machine.is_none()
-            && statuses.iter().all(|status| status.is_ready);
+        let unready_ids =
+            Vec::from_iter(statuses.iter().filter(|own| !own.is_ready).map(|own| own.node_id));
+        let is_settled = open_count == 0 && failing_machine.is_none() && unready_ids.is_empty();
         let mut waiting_time = world.get_recovery_time();
+        if unready_ids.is_empty() && !matches!(world.stage, Stage::Startup) {
+            self.ready_since.get_or_insert(waiting_time);
+        } else {
+            (self.ready_since, self.recovery_time) = (None, None);
+        }
+        let is_confirmed = (self.ready_since)
+            .is_some_and(|since| waiting_time >= since + since.min(MAX_CONFIRMATION_TIME));
         match &world.stage {
             Stage::Startup if world.queue.now < world.plan.idle_start_us => {}
             Stage::Startup if is_settled || world.plan.skips_startup => {
@@ -102,10 +115,15 @@ impl Progress {
                 {
                     // A further probe would add a block that the slowest replica lacks again.
                     if statuses.iter().all(|status| has_exported(world, status.node_id, probes)) {
-                        self.finish_recovery(world);
-                        return check_absences(world, terminals);
+                        self.confirmation_time =
+                            waiting_time - *self.recovery_time.get_or_insert(waiting_time);
+                        if is_confirmed {
+                            finish_recovery(world);
+                            return check_absences(world, terminals);
+                        }
+                    } else {
+                        wulan_types::mark_coverage("idle_run_waits_for_exported_block", is_idle);
                     }
-                    wulan_types::mark_coverage("idle_run_waits_for_exported_block", is_idle);
                 } else if is_idle {
                     // Epochs pass only under load.
                     statuses
@@ -117,7 +135,7 @@ impl Progress {
         }
         require!(
             waiting_time < PROGRESS_TIMEOUT,
-            "stall: no progress for {} s, with {open_count} open submissions{}{}",
+            "stall: no progress for {} s, with {open_count} open submissions and the unready replicas {unready_ids:?}{}{}",
             PROGRESS_TIMEOUT / SECOND,
             failing_machine
                 .or(world.history.missing_part.clone())
@@ -125,16 +143,6 @@ impl Progress {
             statuses.iter().map(describe_status).collect::<String>()
         );
         Ok(())
-    }
-
-    fn finish_recovery(&mut self, world: &mut World) {
-        world.trace_event(0, format_args!("and all others have recovered"));
-        self.recovery_time = Some(world.get_recovery_time());
-        world.stage = world.plan.stable_duration_us.map_or(Stage::Finished, |duration| {
-            let check =
-                StabilityCheck::new(world.plan, world.queue.now, duration, &world.invariants);
-            Stage::Stable(Box::new(check))
-        });
     }
 
     fn check_stability(&mut self, world: &mut World, terminals: &mut Terminals) -> CheckResult {
@@ -159,6 +167,14 @@ impl Progress {
             .into_iter()
             .try_for_each(|probe| terminals.submit_transfer(world, probe.bank, probe.replica))
     }
+}
+
+fn finish_recovery(world: &mut World) {
+    world.trace_event(0, format_args!("and all others have recovered"));
+    world.stage = world.plan.stable_duration_us.map_or(Stage::Finished, |duration| {
+        let check = StabilityCheck::new(world.plan, world.queue.now, duration, &world.invariants);
+        Stage::Stable(Box::new(check))
+    });
 }
 
 /// Starts the phase at `index`, or the healing after the last one.

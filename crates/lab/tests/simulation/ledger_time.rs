@@ -51,7 +51,10 @@ fn run_and_check_recovery_from(plan: &Plan, first_time_at: Micros) -> RunOutcome
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     let last_phase = outcome.summary.phases.last().unwrap();
     assert!(last_phase.offered > 0 && last_phase.saved == last_phase.offered, "{last_phase:?}");
-    let true_duration = outcome.started_at + plan.scenario.get_duration() + outcome.recovery_time;
+    let true_duration = outcome.started_at
+        + plan.scenario.get_duration()
+        + outcome.recovery_time
+        + outcome.confirmation_time;
     assert!(measure_ledger_duration(&outcome).abs_diff(true_duration - first_time_at) < 2 * SECOND);
     outcome
 }

@@ -1,6 +1,7 @@
 //! Sampled runs. `docs/simulator.md` has the commands for the large sweeps.
 
 use std::fs::read_dir;
+use std::path::Path;
 
 use wulan_lab::simulation::{Plan, SampleOptions, run_plan, run_sweep, sample_plan};
 
@@ -34,14 +35,23 @@ fn plans_that_once_failed_pass() {
     );
 }
 
-/// These no longer reach their coverage marks, but their faults must still be survived.
-#[test]
-fn replaced_plans_still_pass() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/replaced_plans");
+fn run_plans_without_marks(name: &str) {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
     for path in read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
         let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
         assert!(check.passed, "{path:?}: {:?}", check.violations);
     }
+}
+
+/// These no longer reach their coverage marks, but their faults must still be survived.
+#[test]
+fn replaced_plans_still_pass() {
+    run_plans_without_marks("replaced_plans");
+}
+
+#[test]
+fn seeds_that_once_failed_pass() {
+    run_plans_without_marks("seed_plans");
 }
 
 #[test]

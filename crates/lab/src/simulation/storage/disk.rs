@@ -1,6 +1,7 @@
 //! One machine's file system, and the storage code that runs on it.
 
 use std::fmt::Display;
+use std::io;
 use std::sync::Arc;
 
 use rand::seq::IndexedRandom;
@@ -22,6 +23,8 @@ use crate::simulation::check::{CheckResult, require};
 const MAX_STEP_COUNT: usize = 32;
 /// The pass that is under way at the time of a damage may have passed it.
 const PASSES_TO_FIND_DAMAGE: u64 = 2;
+/// `EIO` and `ENOSPC`.
+const DISK_ERROR_NUMBERS: [i32; 2] = [5, 28];
 
 /// What a crash loses.
 struct RunningStorage {
@@ -72,6 +75,7 @@ pub struct Disk {
     pub(super) pending_pass_count: u64,
     /// The file system's count of injected errors at the latest start.
     initial_error_count: u64,
+    initial_disk_error_count: u64,
 }
 
 fn create_file_system(seed: u64) -> SimulatedFileSystem {
@@ -100,6 +104,7 @@ impl Disk {
             has_read_errors: false,
             pending_pass_count: 0,
             initial_error_count: 0,
+            initial_disk_error_count: 0,
         }
     }
 
@@ -116,6 +121,17 @@ impl Disk {
         self.is_damaged || self.file_system.get_injected_error_count() > self.initial_error_count
     }
 
+    /// Returns whether damage, or an injected failure of a write or a sync, is the `cause` of a stop.
+    fn excuses_stop(&self, cause: &str) -> bool {
+        let names_error =
+            |number| cause.contains(&io::Error::from_raw_os_error(number).to_string());
+        let has_disk_error =
+            self.file_system.get_disk_error_count() > self.initial_disk_error_count;
+        self.is_damaged
+            || self.file_system.is_halted()
+            || (has_disk_error && DISK_ERROR_NUMBERS.into_iter().any(names_error))
+    }
+
     pub fn start_storage(
         &mut self,
         settings: &StorageSettings,
@@ -123,6 +139,7 @@ impl Disk {
         owner: ReplicaId,
     ) -> Result<RecoveredState, StartError> {
         self.initial_error_count = self.file_system.get_injected_error_count();
+        self.initial_disk_error_count = self.file_system.get_disk_error_count();
         let mut state = self.open_storage(settings, cluster_id, owner).map_err(|error| {
             self.stop_storage(false);
             match error {
@@ -207,7 +224,7 @@ impl Disk {
     pub fn find_failure(&self) -> Result<Option<String>, String> {
         let Some(running) = &self.running else { return Ok(None) };
         if let Some(cause) = &running.failure {
-            require!(self.has_fault(), "stops: {cause}");
+            require!(self.excuses_stop(cause), "stops: {cause}");
         }
         let is_halted = self.file_system.is_halted();
         mark_coverage("crash_inside_storage_operation", is_halted);
@@ -226,7 +243,7 @@ impl Disk {
                 log.append(std::mem::take(queued_records))?;
                 log.write_records()?;
             }
-            std::io::Result::Ok(log.is_running())
+            io::Result::Ok(log.is_running())
         });
         result == Some(true)
     }
@@ -271,11 +288,8 @@ impl Disk {
         if self.is_damaged || self.file_system.is_halted() {
             return Ok(());
         }
-        let mut gaps = store.list_gaps();
-        // A file that cannot be opened counts as damaged until a later attempt succeeds.
-        if !self.has_fault() {
-            gaps.missing = &gaps.missing | &gaps.damaged;
-        }
+        let gaps = store.list_gaps();
+        require!(gaps.damaged.is_empty(), "finds damage at {:?} on an intact disk", gaps.damaged);
         self.model.check_gaps(*store.get_heights().start(), &gaps, blocks)
     }
 

@@ -7,8 +7,8 @@ use rangemap::RangeInclusiveSet;
 use wulan_replica::{MemberHealth, ReplicaStatus};
 use wulan_storage::history::{HistoryReader, HistoryStore, Segment, StoredBlock};
 use wulan_types::{
-    BatchId, Committee, Height, HeightRange, Micros, ReplicaSet, SECOND, get_fault_bound,
-    mark_coverage,
+    BatchId, Committee, Height, HeightRange, Micros, ReplicaId, ReplicaSet, SECOND,
+    get_fault_bound, mark_coverage,
 };
 
 use super::audit::{Audit, MissingPart};
@@ -32,7 +32,7 @@ struct Member {
     rebuilding_since: Option<Micros>,
     /// The highest certified block at that loss.
     lost_height: Height,
-    /// The last block that only archives had at that loss.
+    /// The last block that only archives had at that loss, or zero if the member had never attested.
     lost_archived_height: Height,
     /// Since when its store or archive has known of a missing block, while the replica ran.
     incomplete_since: Option<Micros>,
@@ -76,10 +76,12 @@ impl HistoryCheck {
 
     pub fn record_disk_loss(&mut self, now: Micros, index: MachineIndex) {
         let (rebuilding_since, lost_height) = (Some(now), self.certified_height);
+        // `check_margins` covers a first attestation that follows the loss.
+        let has_attested = self.attesting_members.contains(index as ReplicaId);
         self.members[index] = Member {
             rebuilding_since,
             lost_height,
-            lost_archived_height: self.archived_height,
+            lost_archived_height: if has_attested { self.archived_height } else { 0 },
             ..Member::default()
         };
         self.checked_height = 0;
