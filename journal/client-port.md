@@ -52,9 +52,9 @@ A receipt of a block with 4,096 entries takes 1,327 bytes, of which 726 are sign
 | Unverified signatures of one connection, approvals included | 1,024, or 64 before it has shown an enrolled key | Reading pauses |
 | Requests that await verification or the core thread | 8 MiB in each queue | `busy` |
 | Shards of queued requests | 128 MiB | They are computed again for the batch |
-| Partly received messages over 4 KiB | 64 MiB for connections that have shown an enrolled key, and as much for the rest | `busy`; the connection closes |
+| Partly received messages over 4 KiB | 64 MiB for connections that have shown an enrolled key, and as much for the rest | The connection with the oldest one closes |
 
-Among another bank's requests, those that no lane has ordered within 1 s have priority. The banks' queries that wait for the disk are served in turn.
+Among another bank's requests, those that no lane has ordered within 1 s have priority. The banks' queries that wait for the disk get equal time ([B883](bugs/b883-long-reads.md)).
 Conflicts and expired requests count against a second set of the terminal's and the bank's rate limits, and repeats wait for the disk in a second queue.
 A connection has shown an enrolled key once it has been sent a receipt or an answer.
 

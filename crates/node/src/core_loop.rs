@@ -87,6 +87,9 @@ impl Outputs {
                 Action::Reply { connection, message } => {
                     replies.push(Reply::Message { connection, message });
                 }
+                Action::AssignConnection { connection, reader } => {
+                    replies.push(Reply::Assignment { connection, reader });
+                }
                 Action::Receipts { block, recipients } => {
                     replies.push(Reply::Receipts { block, recipients });
                 }

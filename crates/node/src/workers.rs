@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
-use wulan_replica::{Event, Job, PeerMessage, Roster};
+use wulan_replica::{ARCHIVE_READ_THREADS, DISK_READ_THREADS, Event, Job, PeerMessage, Roster};
 use wulan_storage::Storage;
 use wulan_types::{Block, Micros, Recipients, encode_into};
 
@@ -18,7 +18,6 @@ use crate::peers::Peers;
 use crate::process::{lower_thread_priority, spawn_thread, stop_after_failed_write, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
-const READ_JOB_THREADS: usize = 2;
 const CODING_JOB_THREADS: usize = 2;
 /// On a busy machine, snapshots and reads then get a third of the core thread's share.
 const BACKGROUND_NICENESS: i32 = 5;
@@ -34,6 +33,7 @@ pub(crate) struct JobQueues {
     short_jobs: Sender<Job>,
     long_jobs: Sender<Job>,
     read_jobs: Sender<Job>,
+    archive_jobs: Sender<Job>,
     coding_jobs: Sender<Job>,
 }
 
@@ -53,7 +53,8 @@ impl JobQueues {
         Ok(Self {
             short_jobs: start_queue("job", SHORT_JOB_THREADS, 0)?,
             long_jobs: start_queue("job-long", 1, BACKGROUND_NICENESS)?,
-            read_jobs: start_queue("job-read", READ_JOB_THREADS, BACKGROUND_NICENESS)?,
+            read_jobs: start_queue("job-read", DISK_READ_THREADS, BACKGROUND_NICENESS)?,
+            archive_jobs: start_queue("job-archive", ARCHIVE_READ_THREADS, BACKGROUND_NICENESS)?,
             coding_jobs: start_queue("job-coding", CODING_JOB_THREADS, 0)?,
         })
     }
@@ -61,6 +62,8 @@ impl JobQueues {
     pub fn submit_job(&self, job: Job) {
         let queue = if job.is_long() {
             &self.long_jobs
+        } else if job.uses_archive() {
+            &self.archive_jobs
         } else if job.is_for_terminal() {
             &self.read_jobs
         } else if job.get_coded_request_count().is_some() {
@@ -75,7 +78,7 @@ impl JobQueues {
 fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
     for job in jobs {
         let (is_long, started_at) = (job.is_long(), Instant::now());
-        let result = job.run(storage);
+        let result = job.run_with_clock(storage, &|| started_at.elapsed().as_micros() as Micros);
         if is_long {
             tracing::debug!(duration_ms = started_at.elapsed().as_millis(), "ran a snapshot job");
         }

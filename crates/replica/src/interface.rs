@@ -86,6 +86,11 @@ pub enum Action {
         connection: ConnectionId,
         message: ServerMessage,
     },
+    /// The unsent replies of `connection` count against `reader` from now on.
+    AssignConnection {
+        connection: ConnectionId,
+        reader: crate::Reader,
+    },
     /// The driver applies it to terminals' messages until the next one.
     SetAdmission(AdmissionState),
     /// Each connection gets the receipt of one entry index. The driver builds them.

@@ -11,26 +11,30 @@ use wulan_ledger::{
 use wulan_mempool::{CodingResult, CodingTask};
 use wulan_storage::Store;
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, Keyring, NO_REPLICA, NodeId, ReplicaId, RulesVersion,
-    ServerMessage, SnapshotCertificate, SnapshotManifest,
+    Chunk, Digest, Genesis, Height, Keyring, Micros, NO_REPLICA, NodeId, ReplicaId, RulesVersion,
+    SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::executor::Executor;
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
-use crate::queries::{IncompleteAnswer, Read};
+use crate::queries::{Read, ReadOutcome};
 use crate::signature_request::SignatureRequest;
 use crate::snapshot_chunks::{
     LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
 };
+use crate::terminal_service::ReadUsage;
 use crate::transfer::{DownloadedBlock, FillResult, read_response, store_blocks};
-use crate::{ConnectionId, HeightSignature, TransferRequest, TransferResponse};
+use crate::{HeightSignature, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
 pub struct Job(pub(crate) Task);
 
 /// What a job yields for the replica.
 pub struct JobResult(pub(crate) TaskResult);
+
+/// The driver's monotonic time. It only decides where a read pauses or a page ends.
+pub type JobClock<'a> = &'a (dyn Fn() -> Micros + Sync);
 
 pub(crate) enum Task {
     Read(Box<Read>, Keyring),
@@ -67,7 +71,7 @@ pub(crate) enum Task {
 }
 
 pub(crate) enum TaskResult {
-    Read { connection: ConnectionId, message: ServerMessage },
+    Read(ReadUsage, ReadOutcome),
     Served { peer: NodeId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
     ReferencesPrefetched(Vec<(wulan_types::BatchId, PrefetchedBatch)>, ReferenceExtents),
@@ -79,7 +83,6 @@ pub(crate) enum TaskResult {
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     PagesStored { height: Height, indexes: Vec<u32> },
     HistoryFilled(FillResult),
-    IncompleteRead(Box<IncompleteAnswer>),
     History(Box<HistoryResult>),
     Coded(CodingResult),
     HeadersSigned(ReplicaId, Vec<HeightSignature>),
@@ -105,20 +108,28 @@ impl Job {
         matches!(self.0, Task::Read(..) | Task::Serve { member: NO_REPLICA, .. })
     }
 
+    /// Returns whether the job is a terminal's read that waits for the archive.
+    pub fn uses_archive(&self) -> bool {
+        matches!(&self.0, Task::Read(read, _) if read.uses_archive)
+    }
+
     /// Returns how many requests the job encodes or decodes, if it is such a job. A vote waits for
     /// it, so it must not queue behind the disk.
     pub fn get_coded_request_count(&self) -> Option<usize> {
         if let Task::Code(task) = &self.0 { Some(task.get_request_count()) } else { None }
     }
 
-    /// Does the work. An error is a failed write, after which the replica must stop.
+    /// Like [`Self::run_with_clock`], for a driver in whose time a job takes none.
     pub fn run(self, store: &dyn Store) -> io::Result<JobResult> {
+        self.run_with_clock(store, &|| 0)
+    }
+
+    /// Does the work. An error is a failed write, after which the replica must stop.
+    pub fn run_with_clock(self, store: &dyn Store, clock: JobClock) -> io::Result<JobResult> {
         Ok(JobResult(match self.0 {
             Task::Read(read, keyring) => {
-                let connection = read.connection;
-                read.run_read(store, &keyring).map_or_else(TaskResult::IncompleteRead, |message| {
-                    TaskResult::Read { connection, message }
-                })
+                let (usage, outcome) = read.run_job(store, clock, &keyring);
+                TaskResult::Read(usage, outcome)
             }
             Task::History(task, keyring) => {
                 TaskResult::History(task.run_task(store, &keyring)?.into())

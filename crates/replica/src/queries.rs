@@ -6,12 +6,15 @@ mod receipts;
 pub(crate) mod references;
 pub(crate) mod resolutions;
 pub(crate) mod statements;
+#[cfg(test)]
+mod tests;
+mod timed_history;
 
 use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use wulan_storage::Store;
-use wulan_storage::history::{ReadError, RequestSearch};
+use wulan_storage::history::{HistoryReader, ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
     EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope,
@@ -22,10 +25,14 @@ use self::feed::FeedRead;
 use self::incomplete::Draft;
 pub(crate) use self::incomplete::IncompleteAnswer;
 use self::receipts::ReceiptDraft;
-use self::references::{HistorySearch, StatusQuery};
+use self::references::{HistorySearch, SearchProgress, StatusQuery};
 use self::resolutions::{ResolutionRead, ResolutionWait};
 use self::statements::SummaryRead;
+use self::timed_history::TimedHistory;
 use crate::ConnectionId;
+use crate::job::JobClock;
+use crate::terminal_service::{Interruption, ReadUsage};
+use crate::transfer::MissingPayload;
 
 /// Returns whether a party that has `own_count` of `total_count` waiting queries may add one. It
 /// may have as many as remain free of `capacity`, and always one, so it cannot exclude the others.
@@ -42,12 +49,34 @@ pub(crate) enum Plan {
     Resolutions(ResolutionWait),
 }
 
-/// An authorised read that needs the disk.
+/// Whose share a query uses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Reader {
+    pub bank: BankId,
+    /// Any member can replay a bank's messages, so repeats have a share of their own.
+    pub is_repeat: bool,
+}
+
+/// An authorised read that needs the disk. It may take several jobs.
 pub(crate) struct Read {
     pub connection: ConnectionId,
     /// Names the request or query in the reply.
     pub digest: Digest,
+    pub reader: Reader,
     pub kind: ReadKind,
+    /// Set once a job has needed a pruned block.
+    pub uses_archive: bool,
+    pub is_paused: bool,
+    /// That of its jobs so far.
+    pub run_time: Micros,
+}
+
+/// What one job of a read yields.
+pub(crate) enum ReadOutcome {
+    Reply(ConnectionId, ServerMessage),
+    /// The part of the answer that this replica stores.
+    Incomplete(Box<IncompleteAnswer>),
+    Interrupted(Box<Read>, Interruption),
 }
 
 pub(crate) enum ReadKind {
@@ -65,6 +94,7 @@ pub(crate) enum ReadKind {
         payer_bank: BankId,
         reference: Reference,
         certified_height: Height,
+        progress: Box<SearchProgress>,
     },
     Search {
         id: RequestId,
@@ -141,17 +171,6 @@ impl PositionsRead {
     }
 }
 
-pub(crate) fn find_execution_index(block: &Block, id: &RequestId) -> Option<u32> {
-    let index = block.entries.iter().position(|entry| {
-        entry.id.created_at == id.created_at && entry.id == *id && entry.is_execution()
-    })?;
-    Some(index as u32)
-}
-
-pub(crate) fn find_receipt(block: &CertifiedBlock, id: &RequestId) -> Option<Box<Receipt>> {
-    block.create_receipt(find_execution_index(&block.block, id)?).map(Box::new)
-}
-
 /// Only pruned data is `TooOld`, so a terminal never takes a loss for the end of the retention.
 pub(crate) fn get_refusal(error: ReadError) -> Refusal {
     match error {
@@ -170,23 +189,33 @@ fn get_page_refusal(error: ReadError, unavailable_heights: &RangeInclusiveSet<He
     }
 }
 
-fn read_certified_block(store: &dyn Store, height: Height) -> Result<CertifiedBlock, Refusal> {
-    let (block, certificate) = store.read_block(height).map_err(get_refusal)?;
+fn read_certified_block(
+    history: &dyn HistoryReader,
+    height: Height,
+) -> Result<CertifiedBlock, Refusal> {
+    let (block, certificate) = history.read_block(height).map_err(get_refusal)?;
     Ok(CertifiedBlock::new(block, certificate))
 }
 
 fn read_receipt(
-    store: &dyn Store,
+    history: &dyn HistoryReader,
     height: Height,
     id: &RequestId,
 ) -> Result<Box<Receipt>, Refusal> {
-    find_receipt(&read_certified_block(store, height)?, id).ok_or(Refusal::TooOld)
+    let certified = read_certified_block(history, height)?;
+    let index =
+        certified.block.entries.iter().position(|entry| entry.id == *id && entry.is_execution());
+    let receipt = index.and_then(|index| certified.create_receipt(index as u32));
+    receipt.map(Box::new).ok_or(Refusal::TooOld)
 }
 
 /// Why a read has no answer yet.
 enum ReadFailure {
     Refused(Refusal),
-    Incomplete(Box<IncompleteAnswer>),
+    /// With the bank whose remittances it lacks.
+    Incomplete(BankId, Box<Draft>, Vec<MissingPayload>),
+    /// The read has kept its progress.
+    Paused,
 }
 
 impl From<Refusal> for ReadFailure {
@@ -196,15 +225,33 @@ impl From<Refusal> for ReadFailure {
 }
 
 impl Read {
-    /// Returns the reply to the terminal, or the part of it that this replica stores.
-    pub fn run_read(
-        self,
+    pub fn new(connection: ConnectionId, digest: Digest, reader: Reader, kind: ReadKind) -> Self {
+        Self {
+            connection,
+            digest,
+            reader,
+            kind,
+            uses_archive: false,
+            is_paused: false,
+            run_time: 0,
+        }
+    }
+
+    pub fn run_job(
+        mut self: Box<Self>,
         store: &dyn Store,
+        clock: JobClock,
         keyring: &Keyring,
-    ) -> Result<ServerMessage, Box<IncompleteAnswer>> {
-        let digest = self.digest;
+    ) -> (ReadUsage, ReadOutcome) {
+        let (connection, digest) = (self.connection, self.digest);
         let is_request = matches!(self.kind, ReadKind::Receipt { is_query: false, .. });
-        Ok(match self.read_answer(store, keyring) {
+        let history = TimedHistory::new(store, clock, self.uses_archive);
+        let result = self.kind.read_answer(store, &history, keyring);
+        let usage = ReadUsage::new(&self, history.measure_duration());
+        let message = match result {
+            _ if history.has_denied_read() => {
+                return (usage, ReadOutcome::Interrupted(self, Interruption::NeedsArchive));
+            }
             Ok(QueryAnswer::Receipt(receipt)) if is_request => ServerMessage::Receipt(receipt),
             Ok(answer) => ServerMessage::Answer { digest, answer },
             // The replies to a transfer keep to the codes that every terminal decodes.
@@ -212,43 +259,63 @@ impl Read {
                 ServerMessage::Refusal { digest, reason: Refusal::NotReady }
             }
             Err(ReadFailure::Refused(reason)) => ServerMessage::Refusal { digest, reason },
-            Err(ReadFailure::Incomplete(answer)) => return Err(answer),
-        })
+            Err(ReadFailure::Incomplete(bank, draft, missing_payloads)) => {
+                let answer =
+                    IncompleteAnswer { connection, bank, digest, draft: *draft, missing_payloads };
+                return (usage, ReadOutcome::Incomplete(answer.into()));
+            }
+            Err(ReadFailure::Paused) => {
+                return (usage, ReadOutcome::Interrupted(self, Interruption::Paused));
+            }
+        };
+        (usage, ReadOutcome::Reply(connection, message))
     }
+}
 
-    fn read_answer(self, store: &dyn Store, keyring: &Keyring) -> Result<QueryAnswer, ReadFailure> {
-        let Self { connection, digest, .. } = self;
+impl ReadKind {
+    /// Reads blocks only from `history`, and the rest from `store`.
+    fn read_answer(
+        &mut self,
+        store: &dyn Store,
+        history: &TimedHistory,
+        keyring: &Keyring,
+    ) -> Result<QueryAnswer, ReadFailure> {
         let complete_draft = |bank, draft: Draft, missing_payloads: Vec<_>| {
             if missing_payloads.is_empty() {
                 return Ok(draft.create_answer([], false)?);
             }
-            let answer = IncompleteAnswer { connection, bank, digest, draft, missing_payloads };
-            Err(ReadFailure::Incomplete(answer.into()))
+            Err(ReadFailure::Incomplete(bank, draft.into(), missing_payloads))
         };
-        Ok(match self.kind {
-            ReadKind::Receipt { height, id, .. } => {
-                QueryAnswer::Receipt(read_receipt(store, height, &id)?)
+        Ok(match *self {
+            Self::Receipt { height, id, .. } => {
+                QueryAnswer::Receipt(read_receipt(history, height, &id)?)
             }
-            ReadKind::PaymentReceipt { access, position } => create_payment_answer(
-                &read_certified_block(store, position.height)?,
+            Self::PaymentReceipt { access, position } => create_payment_answer(
+                &read_certified_block(history, position.height)?,
                 position.index,
                 access,
             )?,
-            ReadKind::Credit { access, payer_bank, reference, certified_height } => {
-                let position = HistorySearch::new(store, access, certified_height)
-                    .find_credit(payer_bank, &reference)?;
+            Self::Credit {
+                access,
+                payer_bank,
+                ref reference,
+                certified_height,
+                ref mut progress,
+            } => {
+                let position = HistorySearch::new(history, access, certified_height)?
+                    .find_credit(payer_bank, reference, progress)?;
                 create_payment_answer(
-                    &read_certified_block(store, position.height)?,
+                    &read_certified_block(history, position.height)?,
                     position.index,
                     access,
                 )?
             }
-            ReadKind::Search { id, window } => match store
-                .find_request(&id, window)
+            Self::Search { id, ref window } => match history
+                .find_request(&id, window.clone())
                 .map_err(get_refusal)?
             {
                 RequestSearch::Executed(position) => {
-                    QueryAnswer::Receipt(read_receipt(store, position.height, &id)?)
+                    QueryAnswer::Receipt(read_receipt(history, position.height, &id)?)
                 }
                 RequestSearch::Absent if keyring.own_id == wulan_types::NO_REPLICA => {
                     return Err(Refusal::NotReady.into());
@@ -256,50 +323,51 @@ impl Read {
                 RequestSearch::Absent => QueryAnswer::Absence(keyring.sign_value(Absence { id })),
                 RequestSearch::NotIndexed => return Err(Refusal::Undecided.into()),
             },
-            ReadKind::Page { scope, start, row_limit, is_current, unavailable_heights } => {
-                let mut page = store
-                    .read_page(scope, start, row_limit)
-                    .map_err(|error| get_page_refusal(error, &unavailable_heights))?;
+            Self::Page { scope, start, row_limit, is_current, ref unavailable_heights } => {
+                let mut page = history
+                    .read_timed_page(scope, start, row_limit)
+                    .map_err(|error| get_page_refusal(error, unavailable_heights))?;
                 if page.is_complete && !is_current && page.rows.is_empty() {
                     return Err(Refusal::NotReady.into());
                 }
                 page.is_complete &= is_current;
                 QueryAnswer::Page(page)
             }
-            ReadKind::Feed { read, unavailable_heights } => {
-                let (page, missing_payloads) = (read.read_page(store, keyring))
-                    .map_err(|error| get_page_refusal(error, &unavailable_heights))?
+            Self::Feed { ref read, ref unavailable_heights } => {
+                let (page, missing_payloads) = (read.read_page(history, keyring))
+                    .map_err(|error| get_page_refusal(error, unavailable_heights))?
                     .ok_or(Refusal::NotReady)?;
                 complete_draft(read.query.bank, Draft::Feed(page.into()), missing_payloads)?
             }
-            ReadKind::BlockProof { height, latest } => {
-                let proof = feed::read_block_proof(store, &keyring.committee, height, *latest);
+            Self::BlockProof { height, ref latest } => {
+                let proof =
+                    feed::read_block_proof(history, &keyring.committee, height, (**latest).clone());
                 QueryAnswer::BlockProof(proof.map_err(get_refusal)?.ok_or(Refusal::TooOld)?.into())
             }
-            ReadKind::NetPositions(read) => {
-                read.create_answer(&store.read_block(read.height).map_err(get_refusal)?.0)
+            Self::NetPositions(read) => {
+                read.create_answer(&history.read_block(read.height).map_err(get_refusal)?.0)
             }
-            ReadKind::ClosedDay(height) => {
-                let closed_day = ClosedDay::from_block(&read_certified_block(store, height)?);
+            Self::ClosedDay(height) => {
+                let closed_day = ClosedDay::from_block(&read_certified_block(history, height)?);
                 QueryAnswer::ClosedDay(closed_day.ok_or(Refusal::TooOld)?.into())
             }
-            ReadKind::Summary(read) => read.read_summary(store, keyring)?,
-            ReadKind::PaymentStatuses(query) => query.read_answer(store)?,
-            ReadKind::Resolutions(read) => read.read_answer(store)?,
-            ReadKind::Receipts { access, positions } => {
+            Self::Summary(ref read) => read.read_summary(store, history, keyring)?,
+            Self::PaymentStatuses(ref mut query) => query.read_answer(store, history)?,
+            Self::Resolutions(ref read) => read.read_answer(history)?,
+            Self::Receipts { access, ref positions } => {
                 let mut receipts = ReceiptDraft::default();
-                receipts.read_positions(store, keyring, access, &positions)?;
+                receipts.read_positions(history, keyring, access, positions)?;
                 let missing_payloads = std::mem::take(&mut receipts.missing_payloads);
                 complete_draft(access.bank, Draft::Receipts(receipts), missing_payloads)?
             }
-            ReadKind::RowReceipt { access, position } => {
-                let receipt = (read_certified_block(store, position.height)?
+            Self::RowReceipt { access, position } => {
+                let receipt = (read_certified_block(history, position.height)?
                     .create_receipt(position.index))
                 .filter(|receipt| access.can_read_entry(&receipt.proof.entry));
                 QueryAnswer::Receipt(receipt.ok_or(Refusal::NotAuthorized)?.into())
             }
-            ReadKind::Filtered { access, lookup } => match (Self { kind: *lookup, ..self })
-                .read_answer(store, keyring)?
+            Self::Filtered { access, ref mut lookup } => match lookup
+                .read_answer(store, history, keyring)?
             {
                 QueryAnswer::Receipt(receipt) if access.can_read_entry(&receipt.proof.entry) => {
                     QueryAnswer::Receipt(receipt)

@@ -523,6 +523,7 @@ impl Cluster {
             }
             Action::CancelVerification(_)
             | Action::SetAdmission(_)
+            | Action::AssignConnection { .. }
             | Action::SetKeyTable(_)
             | Action::SetCommittee(_)
             | Action::SetRoster(_) => {}

@@ -12,8 +12,8 @@ use http_body_util::BodyExt;
 use serde::{Deserialize, Serialize};
 use wulan_types::ClientMessage;
 
-use super::budget::{MemoryBudget, Reservation};
 use super::results::ApiResult;
+use crate::budget::{MemoryBudget, Reservation};
 use crate::http::{ConnectionHandle, HttpError};
 use crate::terminals::SessionRegistry;
 
@@ -66,7 +66,7 @@ impl Call {
             return Err(HttpError::from_input(message));
         }
         let handle: &ConnectionHandle = http.extensions().get().expect("the server inserts it");
-        let reservation = budget.create_reservation(handle.closure.clone());
+        let reservation = budget.create_reservation(None, handle.closure.clone());
         let bytes = tokio::select! {
             biased;
             result = read_body(http.into_body(), &reservation) => result?,

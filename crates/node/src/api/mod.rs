@@ -2,7 +2,6 @@
 //!
 //! It holds no terminal key: it passes signed messages to the sessions, as the client port does.
 
-mod budget;
 mod call;
 mod certificate;
 mod feed;

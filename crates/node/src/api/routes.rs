@@ -16,10 +16,10 @@ use serde_json::{Value, json};
 use tokio::task::block_in_place;
 use wulan_types::{ClientMessage, DecodeError, Request, SignedQuery, decode};
 
-use super::budget::MemoryBudget;
 use super::call::Call;
 use super::feed::stream_feed;
 use super::results::ApiResult;
+use crate::budget::MemoryBudget;
 use crate::clock::get_unix_time;
 use crate::home::Home;
 use crate::http::HttpError;
@@ -28,6 +28,8 @@ use crate::terminals::SessionRegistry;
 const MAX_BATCH_REQUESTS: usize = 2_000;
 /// Bounds the bodies and responses of all requests. Queries have as much, so they never block a payment.
 const MEMORY_BUDGET_BYTES: usize = 256 * 1024 * 1024;
+/// Covers a single transfer or receipt.
+const UNCHARGED_CALL_BYTES: usize = 32 * 1024;
 
 #[derive(Clone)]
 struct Api {
@@ -70,7 +72,8 @@ pub(crate) fn create_router(home: &Home, sessions: Arc<SessionRegistry>) -> Rout
         "validity_before_us": parameters.validity_before_us,
         "validity_after_us": parameters.validity_after_us,
     }));
-    let [request_budget, query_budget] = [MEMORY_BUDGET_BYTES; 2].map(MemoryBudget::new);
+    let [request_budget, query_budget] =
+        std::array::from_fn(|_| MemoryBudget::new(MEMORY_BUDGET_BYTES, UNCHARGED_CALL_BYTES));
     let document = ([(header::CONTENT_TYPE, "application/yaml")], include_str!("openapi.yaml"));
     Router::new()
         .route("/openapi.yaml", get(document))

@@ -20,10 +20,11 @@ use wulan_types::{
 
 use super::datagram_path::DatagramPath;
 use super::datagram_port::{DatagramPort, run_port};
-use super::framing::{FrameReader, append_frame};
+use super::framing::{FrameReader, UNBUDGETED_FRAME_BYTES, append_frame};
 use super::registry::SessionRegistry;
 use super::session::Session;
 use crate::archive::ArchiveLink;
+use crate::budget::MemoryBudget;
 use crate::home::ClientPortConfig;
 use crate::http::accept_socket;
 use crate::process::spawn_thread;
@@ -116,7 +117,7 @@ struct ClientPort {
     archive: Arc<ArchiveLink>,
     io_timeout: Duration,
     /// Indexed by whether the connection is authenticated.
-    frame_budgets: [Arc<Semaphore>; 2],
+    frame_budgets: [MemoryBudget; 2],
 }
 
 impl ClientPort {
@@ -129,7 +130,9 @@ impl ClientPort {
             sessions,
             archive,
             io_timeout: Duration::from_millis(config.io_timeout_ms),
-            frame_budgets: std::array::from_fn(|_| Arc::new(Semaphore::new(FRAME_BUDGET_BYTES))),
+            frame_budgets: std::array::from_fn(|_| {
+                MemoryBudget::new(FRAME_BUDGET_BYTES, UNBUDGETED_FRAME_BYTES)
+            }),
         }
     }
 
@@ -237,9 +240,10 @@ impl ClientPort {
         input: &mut &[u8],
         session: &Arc<Session>,
     ) -> Result<usize, Refusal> {
-        let byte_budget = &self.frame_budgets[usize::from(session.is_authenticated())];
+        let budget = &self.frame_budgets[usize::from(session.is_authenticated())];
+        let create_reservation = || budget.create_reservation(None, session.closure.clone());
         let mut message_count = 0;
-        while let Some(frame) = reader.read_frame(input, byte_budget)? {
+        while let Some(frame) = reader.read_frame(input, create_reservation)? {
             let (message, hedge_age) =
                 decode_client_message(frame).map_err(|_| Refusal::Malformed)?;
             if let (ClientMessage::Request(request), Some(path)) =
@@ -289,15 +293,10 @@ async fn run_until_closure<T>(
     session: &Session,
     operation: impl Future<Output = io::Result<T>>,
 ) -> io::Result<T> {
-    let wait_for_closure = async {
-        while !session.is_closed() {
-            session.wait_for_change().await;
-        }
-    };
     tokio::select! {
         biased;
         result = operation => result,
-        () = wait_for_closure => Err(io::ErrorKind::ConnectionAborted.into()),
+        () = session.closure.cancelled() => Err(io::ErrorKind::ConnectionAborted.into()),
     }
 }
 

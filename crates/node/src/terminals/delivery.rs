@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use wulan_replica::ConnectionId;
+use wulan_replica::{ConnectionId, Reader};
 use wulan_types::{CertifiedBlock, Digest, Height, ServerMessage};
 
 /// A receipt without its certificate, in a block of a few thousand entries.
@@ -12,6 +12,7 @@ const SHORT_RECEIPT_BYTES: usize = 512;
 pub(crate) enum Reply {
     Message { connection: ConnectionId, message: ServerMessage },
     Receipts { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
+    Assignment { connection: ConnectionId, reader: Reader },
 }
 
 /// A queued reply. The connection's own task builds a receipt from its block.

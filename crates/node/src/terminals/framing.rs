@@ -1,13 +1,12 @@
 //! Splits a byte stream into messages, each preceded by a little-endian `u32` length.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use wulan_types::{MAX_CLIENT_MESSAGE_BYTES, Refusal, encode_into};
 
-/// Every connection may buffer this much. A larger message is charged to a shared budget.
-const UNBUDGETED_FRAME_BYTES: usize = 4 * 1024;
+use crate::budget::Reservation;
+
+/// Every connection may buffer this much. More is charged to a shared budget as it arrives.
+pub(super) const UNBUDGETED_FRAME_BYTES: usize = 4 * 1024;
 
 /// Holds no buffer between messages, so an idle connection costs almost nothing.
 #[derive(Default)]
@@ -15,7 +14,7 @@ pub(super) struct FrameReader {
     prefix: [u8; 4],
     prefix_length: usize,
     body: Vec<u8>,
-    permit: Option<OwnedSemaphorePermit>,
+    reservation: Option<Reservation>,
 }
 
 impl FrameReader {
@@ -27,34 +26,31 @@ impl FrameReader {
     pub fn read_frame(
         &mut self,
         input: &mut &[u8],
-        byte_budget: &Arc<Semaphore>,
+        create_reservation: impl FnOnce() -> Reservation,
     ) -> Result<Option<Bytes>, Refusal> {
         while self.prefix_length < self.prefix.len() {
             let Some(&byte) = input.split_off_first() else { return Ok(None) };
             self.prefix[self.prefix_length] = byte;
             self.prefix_length += 1;
-            if self.prefix_length == self.prefix.len() {
-                self.allocate_body(byte_budget)?;
-            }
         }
-        let missing_count = u32::from_le_bytes(self.prefix) as usize - self.body.len();
-        let (available, rest) = input.split_at(missing_count.min(input.len()));
-        self.body.extend_from_slice(available);
-        *input = rest;
-        Ok((available.len() == missing_count).then(|| std::mem::take(self).body.into()))
-    }
-
-    fn allocate_body(&mut self, byte_budget: &Arc<Semaphore>) -> Result<(), Refusal> {
-        let length = u32::from_le_bytes(self.prefix);
-        if length as usize > MAX_CLIENT_MESSAGE_BYTES {
+        let length = u32::from_le_bytes(self.prefix) as usize;
+        if length > MAX_CLIENT_MESSAGE_BYTES {
             return Err(Refusal::Malformed);
         }
-        if length as usize > UNBUDGETED_FRAME_BYTES {
-            let permit = byte_budget.clone().try_acquire_many_owned(length);
-            self.permit = Some(permit.map_err(|_| Refusal::Busy)?);
+        let (available, rest) = input.split_at((length - self.body.len()).min(input.len()));
+        let received_length = self.body.len() + available.len();
+        if received_length > self.body.capacity() {
+            let capacity = (2 * received_length).min(length);
+            if capacity > UNBUDGETED_FRAME_BYTES && received_length < length {
+                self.reservation
+                    .get_or_insert_with(create_reservation)
+                    .resize_with_evictions(capacity);
+            }
+            self.body.reserve_exact(capacity - self.body.len());
         }
-        self.body = Vec::with_capacity(length as usize);
-        Ok(())
+        self.body.extend_from_slice(available);
+        *input = rest;
+        Ok((received_length == length).then(|| std::mem::take(self).body.into()))
     }
 }
 

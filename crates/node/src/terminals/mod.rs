@@ -16,3 +16,5 @@ pub(crate) use self::framing::append_frame;
 pub(crate) use self::registry::MessageVerifier;
 pub use self::registry::SessionRegistry;
 pub(crate) use self::session::Session;
+#[cfg(test)]
+pub(crate) use self::{delivery::Delivery, registry::Registration};

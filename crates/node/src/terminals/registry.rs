@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,9 +18,10 @@ use wulan_types::{
 use super::datagram_path::{DatagramPath, QueuedDatagram};
 use super::delivery::{Delivery, Reply};
 use super::reply_queue::ReplyQueue;
-use super::session::Session;
+use super::session::{Session, create_outbox_budget};
 use super::table::SessionTable;
 use crate::activity::Activity;
+use crate::budget::MemoryBudget;
 use crate::clock::Clock;
 use crate::home::ClientPortConfig;
 
@@ -38,7 +39,7 @@ pub(crate) trait MessageVerifier: Send + Sync {
 pub struct SessionRegistry {
     table: Mutex<SessionTable>,
     next_id: AtomicU64,
-    total_outbox_bytes: Arc<AtomicUsize>,
+    outbox_budget: MemoryBudget,
     is_isolated: AtomicBool,
     is_stopping: AtomicBool,
     timeout_expiry: CancellationToken,
@@ -51,7 +52,7 @@ pub struct SessionRegistry {
 }
 
 /// Removes its session from the table when dropped.
-pub(super) struct Registration<'a> {
+pub(crate) struct Registration<'a> {
     sessions: &'a SessionRegistry,
     pub session: Arc<Session>,
 }
@@ -73,7 +74,7 @@ impl SessionRegistry {
         Ok(Arc::new(Self {
             table: SessionTable::new(config, activity.counters.clone()).into(),
             next_id: AtomicU64::new(1),
-            total_outbox_bytes: Arc::default(),
+            outbox_budget: create_outbox_budget(),
             is_isolated: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
             timeout_expiry: CancellationToken::new(),
@@ -155,7 +156,8 @@ impl SessionRegistry {
     }
 
     fn register_local_session(&self) -> Registration<'_> {
-        let session = self.create_session();
+        // The HTTP API's own budget covers its replies.
+        let session = self.create_session(None);
         self.table.lock().insert_local_session(session.clone());
         Registration { sessions: self, session }
     }
@@ -198,18 +200,13 @@ impl SessionRegistry {
         self.is_isolated.load(Relaxed)
     }
 
-    fn create_session(&self) -> Arc<Session> {
+    fn create_session(&self, outbox_budget: Option<MemoryBudget>) -> Arc<Session> {
         let id = self.next_id.fetch_add(1, Relaxed);
-        Session::new(
-            id,
-            self.total_outbox_bytes.clone(),
-            self.activity.counters.clone(),
-            self.monitor.clone(),
-        )
+        Session::new(id, outbox_budget, self.activity.counters.clone(), self.monitor.clone())
     }
 
-    pub(super) fn register_connection(&self) -> Registration<'_> {
-        let session = self.create_session();
+    pub(crate) fn register_connection(&self) -> Registration<'_> {
+        let session = self.create_session(Some(self.outbox_budget.clone()));
         self.table.lock().insert_connection(self.clock.get_time(), session.clone());
         Registration { sessions: self, session }
     }
@@ -289,6 +286,9 @@ impl SessionRegistry {
         match reply {
             Reply::Message { connection, message } => {
                 self.push_deliveries([(connection, Delivery::Message(message))]);
+            }
+            Reply::Assignment { connection, reader } => {
+                self.table.lock().find_session(connection).inspect(|own| own.set_reader(reader));
             }
             Reply::Receipts { block, recipients } => {
                 self.push_deliveries(recipients.iter().map(|&(connection, index)| {

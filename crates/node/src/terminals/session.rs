@@ -1,17 +1,19 @@
 //! The state of one connection that other threads share.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use wulan_replica::{ConnectionId, PortMonitor};
+use tokio_util::sync::CancellationToken;
+use wulan_replica::{ConnectionId, PortMonitor, Reader};
 use wulan_types::{Digest, Micros, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
 use super::delivery::Delivery;
 use crate::activity::Counters;
+use crate::budget::{MemoryBudget, Reservation};
 
 /// Reading pauses while this many signatures await verification, so that one connection cannot
 /// fill the queue. The first value holds until the connection has shown an enrolled key.
@@ -19,9 +21,13 @@ const UNVERIFIED_LIMITS: (usize, usize) = (64, 1_024);
 const MAX_INVALID_SIGNATURES: u32 = 16;
 /// A connection is closed when its unsent replies exceed this.
 const MAX_OUTBOX_BYTES: usize = 32 * 1024 * 1024;
-/// When all unsent replies exceed this, connections above `GUARANTEED_OUTBOX_BYTES` are closed.
+/// Bounds the sum of what the connections' unsent replies have above `GUARANTEED_OUTBOX_BYTES`.
 const MAX_TOTAL_OUTBOX_BYTES: usize = 256 * 1024 * 1024;
 const GUARANTEED_OUTBOX_BYTES: usize = 16 * 1024;
+
+pub(super) fn create_outbox_budget() -> MemoryBudget {
+    MemoryBudget::new(MAX_TOTAL_OUTBOX_BYTES, GUARANTEED_OUTBOX_BYTES)
+}
 
 #[derive(Default)]
 struct Outbox {
@@ -29,6 +35,10 @@ struct Outbox {
     /// Includes deliveries that have been taken but are not yet written.
     byte_count: usize,
     taken_byte_count: usize,
+    /// That of the latest query.
+    reader: Option<Reader>,
+    /// Exists only above `GUARANTEED_OUTBOX_BYTES`, so that most replies need no shared lock.
+    reservation: Option<Reservation>,
 }
 
 pub(crate) struct Session {
@@ -47,15 +57,16 @@ pub(crate) struct Session {
     unverified_count: AtomicUsize,
     invalid_count: AtomicU32,
     refusal_count: AtomicU32,
-    is_closed: AtomicBool,
-    total_outbox_bytes: Arc<AtomicUsize>,
+    pub(super) closure: CancellationToken,
+    /// `None` for a session of the HTTP API, which takes its replies at once.
+    outbox_budget: Option<MemoryBudget>,
     counters: Arc<Counters>,
 }
 
 impl Session {
     pub fn new(
         id: ConnectionId,
-        total_outbox_bytes: Arc<AtomicUsize>,
+        outbox_budget: Option<MemoryBudget>,
         counters: Arc<Counters>,
         monitor: Arc<Mutex<PortMonitor>>,
     ) -> Arc<Self> {
@@ -71,8 +82,8 @@ impl Session {
             unverified_count: AtomicUsize::new(0),
             invalid_count: AtomicU32::new(0),
             refusal_count: AtomicU32::new(0),
-            is_closed: AtomicBool::new(false),
-            total_outbox_bytes,
+            closure: CancellationToken::new(),
+            outbox_budget,
             counters,
         })
     }
@@ -90,12 +101,11 @@ impl Session {
     }
 
     pub fn is_closed(&self) -> bool {
-        self.is_closed.load(Relaxed)
+        self.closure.is_cancelled()
     }
 
     pub fn close_connection(&self) {
-        self.is_closed.store(true, Relaxed);
-        self.change.notify_one();
+        self.closure.cancel();
     }
 
     /// The terminal gets `message` unless the socket's buffer is full.
@@ -106,7 +116,7 @@ impl Session {
 
     /// Returns after a new delivery, the end of a reading pause, or closure.
     pub async fn wait_for_change(&self) {
-        self.change.notified().await;
+        self.closure.run_until_cancelled(self.change.notified()).await;
     }
 
     pub fn can_read(&self) -> bool {
@@ -161,17 +171,38 @@ impl Session {
         }
     }
 
+    pub(super) fn set_reader(&self, reader: Reader) {
+        self.outbox.lock().reader = Some(reader);
+    }
+
+    /// Charges a further `delivery` of `byte_count` to the budget. Returns false for an answer that
+    /// does not fit its bank's share. Any other reply cannot be refused.
+    fn reserve_memory(&self, outbox: &mut Outbox, delivery: &Delivery, byte_count: usize) -> bool {
+        let total_bytes = outbox.byte_count + byte_count;
+        let budget = self.outbox_budget.as_ref().filter(|_| total_bytes > GUARANTEED_OUTBOX_BYTES);
+        let Some(budget) = budget else { return true };
+        let reservation = (outbox.reservation)
+            .get_or_insert_with(|| budget.create_reservation(outbox.reader, self.closure.clone()));
+        if matches!(delivery, Delivery::Message(ServerMessage::Answer { .. })) {
+            return reservation.try_resize(total_bytes);
+        }
+        reservation.resize_with_evictions(total_bytes);
+        true
+    }
+
     /// Queues a reply on the stream, or closes the connection if its terminal reads too slowly.
     /// A detached terminal learns of the dropped reply by its poll, and connects again.
     pub(super) fn push_stream_delivery(&self, delivery: Delivery) {
         let byte_count = delivery.estimate_bytes();
         let mut outbox = self.outbox.lock();
-        let is_port_full = self.total_outbox_bytes.load(Relaxed) > MAX_TOTAL_OUTBOX_BYTES;
-        let limit = if is_port_full { GUARANTEED_OUTBOX_BYTES } else { MAX_OUTBOX_BYTES };
-        if outbox.byte_count > limit || self.is_closed() {
+        let is_full = self.outbox_budget.is_some() && outbox.byte_count > MAX_OUTBOX_BYTES;
+        if is_full || self.is_closed() {
             return self.close_connection();
         }
-        self.total_outbox_bytes.fetch_add(byte_count, Relaxed);
+        if !self.reserve_memory(&mut outbox, &delivery, byte_count) {
+            drop(outbox);
+            return self.send_refusal(delivery.get_digest().unwrap_or_default(), Refusal::Busy);
+        }
         outbox.byte_count += byte_count;
         outbox.deliveries.push(delivery);
         if outbox.deliveries.len() == 1 {
@@ -190,12 +221,12 @@ impl Session {
         let mut outbox = self.outbox.lock();
         let byte_count = std::mem::take(&mut outbox.taken_byte_count);
         outbox.byte_count -= byte_count;
-        self.total_outbox_bytes.fetch_sub(byte_count, Relaxed);
-    }
-}
-
-impl Drop for Session {
-    fn drop(&mut self) {
-        self.total_outbox_bytes.fetch_sub(self.outbox.get_mut().byte_count, Relaxed);
+        if outbox.byte_count <= GUARANTEED_OUTBOX_BYTES {
+            outbox.reservation = None;
+        } else if let Some(reservation) = &outbox.reservation {
+            // A terminal that keeps reading is not slow, although its outbox is never empty.
+            reservation.force_resize(outbox.byte_count);
+            reservation.set_in_transit(true);
+        }
     }
 }

@@ -1,5 +1,7 @@
 //! The client port, over TLS on loopback.
 
+mod memory;
+
 use std::net::{Ipv4Addr, SocketAddr};
 
 use tokio::io::{AsyncReadExt, AsyncWriteExt};

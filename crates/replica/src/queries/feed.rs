@@ -9,6 +9,7 @@ use wulan_types::{
     FeedPageBuilder, FeedQuery, Height, Keyring,
 };
 
+use super::timed_history::TimedHistory;
 use crate::history::recent::RecentBlocks;
 use crate::transfer::MissingPayload;
 
@@ -50,7 +51,7 @@ fn lacks_bank(block: &Block, bank: BankId) -> bool {
 /// A page that covers the blocks below `next_height`.
 struct PageDraft<'a> {
     read: &'a FeedRead,
-    history: &'a dyn HistoryReader,
+    history: &'a TimedHistory<'a>,
     keyring: &'a Keyring,
     builder: FeedPageBuilder,
     next_height: Height,
@@ -63,7 +64,7 @@ impl FeedRead {
     /// the store has no block with commitments.
     pub(super) fn read_page(
         &self,
-        history: &dyn HistoryReader,
+        history: &TimedHistory,
         keyring: &Keyring,
     ) -> Result<Option<(FeedPage, Vec<MissingPayload>)>, ReadError> {
         let (start_height, latest_height) =
@@ -134,9 +135,13 @@ impl FeedRead {
 }
 
 impl PageDraft<'_> {
+    fn has_time(&self) -> bool {
+        self.cost < MAX_PAGE_COST && !self.history.is_archive_time_over()
+    }
+
     fn append_stored_blocks(&mut self, last_height: Height) -> Result<(), ReadError> {
         let key = IndexKey::Bank(self.read.query.bank);
-        while self.next_height <= last_height && self.cost < MAX_PAGE_COST {
+        while self.next_height <= last_height && self.has_time() {
             let matches = self.history.find_blocks(&key, self.next_height..=last_height)?;
             self.cost += INDEX_SEARCH_COST;
             for height in matches.heights {
@@ -164,6 +169,7 @@ impl PageDraft<'_> {
             } else if request_height == height {
                 _ = self.history.find_remittances(block, self.keyring.own_id, search);
             } else if self.cost < MAX_RESERVATION_COST
+                && !self.history.is_archive_time_over()
                 && let Ok((earlier, _)) = self.history.read_block(request_height)
             {
                 self.cost += BLOCK_READ_COST + (1 + REQUEST_READ_COST) * earlier.entries.len();
@@ -185,7 +191,7 @@ impl PageDraft<'_> {
         let entry_cost = 1 + usize::from(self.read.query.with_remittances) * REQUEST_READ_COST;
         self.next_height = height + 1;
         self.cost += BLOCK_READ_COST + entry_cost * block.entries.len();
-        !self.builder.is_full() && self.cost < MAX_PAGE_COST
+        !self.builder.is_full() && self.has_time()
     }
 }
 

@@ -9,6 +9,7 @@ use wulan_types::{
     QueryAnswer, Receipt, Refusal, Remittance, RemittanceSearch, Request,
 };
 
+use super::timed_history::TimedHistory;
 use crate::transfer::MissingPayload;
 
 /// An answer ends after the block that reaches this many entries. Reading a block hashes all its
@@ -36,7 +37,7 @@ impl ReceiptDraft {
     /// this replica does not hold, and those beyond the limits.
     pub(super) fn read_positions(
         &mut self,
-        store: &dyn HistoryReader,
+        store: &TimedHistory,
         keyring: &Keyring,
         access: Access,
         positions: &[EntryPosition],
@@ -46,7 +47,9 @@ impl ReceiptDraft {
         for group in positions.chunk_by(|left, right| left.height == right.height) {
             let is_full = entry_count >= MAX_READ_ENTRIES
                 || entry_bytes >= MAX_READ_BYTES
-                || byte_count >= MAX_PROOF_BYTES;
+                || byte_count >= MAX_PROOF_BYTES
+                || (store.is_archive_time_over()
+                    && (!self.blocks.is_empty() || first_error.is_some()));
             if is_full || self.blocks.len() == MAX_ANSWER_BLOCKS {
                 break;
             }
@@ -69,7 +72,10 @@ impl ReceiptDraft {
             let mut has_row = rows.iter().any(|row| row.entry.has_empty_remittance());
             for (request_height, rows) in FeedRow::group_by_request_block(&mut rows, height) {
                 let is_earlier = request_height < height;
-                if is_earlier && has_row && entry_count >= MAX_READ_ENTRIES {
+                let is_full = entry_count >= MAX_READ_ENTRIES
+                    || byte_count >= MAX_PROOF_BYTES
+                    || store.is_archive_time_over();
+                if is_earlier && has_row && is_full {
                     break;
                 }
                 let source = match is_earlier {

@@ -9,6 +9,7 @@ use wulan_types::{
 };
 
 use super::get_refusal;
+use super::timed_history::TimedHistory;
 
 /// Each search reads two blocks and hashes one, so this bounds the time of one query.
 const MAX_SEARCH_COUNT: usize = 8;
@@ -31,11 +32,15 @@ pub(crate) fn prove_resolutions(
     indexes: impl Iterator<Item = u32>,
     access: Access,
 ) -> BlockResolutions {
-    let proofs = indexes.filter_map(|index| certified.create_proof(index));
-    BlockResolutions {
-        certificate: certified.certificate.clone(),
-        proofs: proofs.filter(|proof| access.can_read_entry(&proof.entry)).collect(),
-    }
+    let is_readable = |&index: &u32| {
+        certified
+            .block
+            .entries
+            .get(index as usize)
+            .is_some_and(|entry| access.can_read_entry(entry))
+    };
+    let proofs = indexes.filter(is_readable).filter_map(|index| certified.create_proof(index));
+    BlockResolutions { certificate: certified.certificate.clone(), proofs: proofs.collect() }
 }
 
 /// A query whose reservations are all open.
@@ -53,22 +58,25 @@ pub(crate) struct ResolutionRead {
 }
 
 impl ResolutionRead {
-    pub fn read_answer(mut self, history: &dyn HistoryReader) -> Result<QueryAnswer, Refusal> {
-        let mut answer = Vec::new();
+    pub fn read_answer(&self, history: &TimedHistory) -> Result<QueryAnswer, Refusal> {
+        let (mut answer, mut reservations) = (Vec::new(), self.reservations.clone());
         for _ in 0..MAX_SEARCH_COUNT {
-            let Some(&reservation) = self.reservations.first() else { break };
+            let Some(&reservation) = reservations.first() else { break };
             match self.find_resolving_block(history, reservation) {
                 Ok(Some(certified)) => {
                     let entries = (0..).zip(&certified.block.entries);
                     let indexes = entries.filter_map(|(index, entry)| {
                         let resolution = entry.operation.get_resolution()?;
-                        self.reservations.remove(&resolution.reservation).then_some(index)
+                        reservations.remove(&resolution.reservation).then_some(index)
                     });
                     answer.push(prove_resolutions(&certified, indexes, self.access));
                 }
-                Ok(None) => _ = self.reservations.pop_first(),
+                Ok(None) => _ = reservations.pop_first(),
                 Err(reason) if answer.is_empty() => return Err(reason),
                 Err(_) => break,
+            }
+            if !answer.is_empty() && history.is_archive_time_over() {
+                break;
             }
         }
         Ok(QueryAnswer::Resolutions(answer))

@@ -146,22 +146,28 @@ impl Replica {
             {
                 min_reference_time
             }
-            _ => return self.answer_query(connection, digest, &query),
+            _ => return self.answer_query(connection, digest, query),
         };
         let lookup =
             DeferredLookup { connection, digest, query, expires_at, received_at: self.context.now };
         if let Some(lookup) = self.idle.defer_lookup(&self.context, lookup) {
-            self.answer_query(connection, digest, &lookup.query);
+            self.answer_query(connection, digest, lookup.query);
         }
     }
 
-    pub(super) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: &Query) {
+    pub(super) fn answer_query(&mut self, connection: ConnectionId, digest: Digest, query: Query) {
         let inputs = create_service_inputs(
             &self.executor,
             &self.certifier,
             self.get_service_level(self.context.now),
         );
         self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, query)
+    }
+
+    pub(super) fn serve_queries(&mut self) {
+        let service_level = self.get_service_level(self.context.now);
+        let inputs = create_service_inputs(&self.executor, &self.certifier, service_level);
+        self.terminal_service.serve_queries(&mut self.context, &inputs);
     }
 
     pub(super) fn serve_feeds(&mut self) {
@@ -353,13 +359,10 @@ impl Replica {
     fn handle_task_result(&mut self, result: TaskResult) {
         let context = &mut self.context;
         match result {
-            TaskResult::Read { connection, message } => {
-                self.terminal_service.finish_read(context);
-                context.send_reply(connection, message);
-            }
-            TaskResult::IncompleteRead(answer) => {
-                self.terminal_service.finish_read(context);
-                self.history.complete_answer(context, answer);
+            TaskResult::Read(usage, outcome) => {
+                if let Some(answer) = self.terminal_service.finish_read(context, usage, outcome) {
+                    self.history.complete_answer(context, answer);
+                }
             }
             TaskResult::History(result) => {
                 self.history.handle_result(context, &self.executor.state.history, *result)

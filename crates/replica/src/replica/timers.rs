@@ -14,6 +14,8 @@ pub(super) enum Timer {
     History,
     /// The next response that waits for its quota.
     Responses,
+    /// The next query that waits for its share of the core thread.
+    Queries,
     /// The next `Progress` message.
     Progress,
     /// The checks of health and idleness. Its interval is also the resolution of the timeouts of

@@ -2,13 +2,12 @@
 
 use wulan_types::{Digest, FeedQuery, Height, MILLISECOND, Micros, PageScope, PublicKey, Refusal};
 
-use super::read_queue::Reader;
 use super::{ServiceInputs, ServiceLevel, TerminalService};
 use crate::ConnectionId;
 use crate::context::Context;
 use crate::history::recent::RecentBlocks;
 use crate::queries::feed::FeedRead;
-use crate::queries::{Read, ReadKind, has_query_share};
+use crate::queries::{Read, ReadKind, Reader, has_query_share};
 
 /// Beyond its bank's share of this, a query does not wait.
 const CAPACITY: usize = 1_024;
@@ -88,12 +87,11 @@ impl TerminalService {
             });
             let kind =
                 ReadKind::Feed { read, unavailable_heights: context.unavailable_heights.clone() };
-            let (reader, read) =
-                (Reader { bank: query.bank, is_repeat }, Read { connection, digest, kind });
+            let read = Read::new(connection, digest, Reader { bank: query.bank, is_repeat }, kind);
             // The key may have been revoked or restricted during the wait.
             let result = match inputs.ledger.get_access(&terminal) {
                 Some(access) if access.can_read_scope(PageScope::Bank(query.bank)) => {
-                    self.reads.submit_read(context, reader, read)
+                    self.reads.submit_read(context, read)
                 }
                 Some(_) => Err(Refusal::NotAuthorized),
                 None => Err(Refusal::UnknownTerminal),

@@ -1,7 +1,10 @@
 //! Admits terminals' requests and answers them when their block is certified.
 
+mod execution_index;
+mod fair_queue;
 mod feed_queue;
 mod query_plans;
+mod query_queue;
 mod quotas;
 mod read_queue;
 mod resolution_queue;
@@ -19,14 +22,18 @@ use wulan_types::{
     Request, RequestId, SECOND,
 };
 
+use self::execution_index::ExecutionIndex;
 use self::feed_queue::FeedQueue;
+use self::query_queue::QueryQueue;
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
-use self::read_queue::{ReadQueue, Reader};
+use self::read_queue::ReadQueue;
+pub use self::read_queue::{ARCHIVE_READ_THREADS, DISK_READ_THREADS};
+pub(crate) use self::read_queue::{Interruption, ReadUsage};
 use self::resolution_queue::ResolutionQueue;
 use crate::context::Context;
 use crate::health::MAX_SKEW;
 use crate::idle::is_behind_idle_peer;
-use crate::queries::{Read, ReadKind, find_execution_index};
+use crate::queries::{IncompleteAnswer, Read, ReadKind, ReadOutcome, Reader};
 use crate::{Action, ConnectionId};
 
 /// The certified blocks, and their bytes, kept in memory for retries. They cover the several
@@ -85,6 +92,7 @@ pub(crate) struct TerminalService {
     deferred_bytes: usize,
     recent_blocks: VecDeque<Arc<CertifiedBlock>>,
     recent_block_bytes: usize,
+    executions: ExecutionIndex,
     /// The total size of all `other_connections`.
     other_waiter_count: usize,
     signer_quotas: SignerQuotas,
@@ -92,6 +100,7 @@ pub(crate) struct TerminalService {
     unexecutable_quotas: SignerQuotas,
     connection_quotas: ConnectionQuotas,
     query_times: QueryTimes,
+    queries: QueryQueue,
     reads: ReadQueue,
     feeds: FeedQueue,
     resolution_queue: ResolutionQueue,
@@ -423,25 +432,34 @@ impl TerminalService {
         bank: BankId,
     ) -> Result<(), Refusal> {
         let Some(block) = self.find_recent_block(height) else {
-            return self.reads.submit_read(
-                context,
-                Reader { bank, is_repeat: true },
-                Read {
-                    connection,
-                    digest,
-                    kind: ReadKind::Receipt { height, id, is_query: false },
-                },
-            );
+            let kind = ReadKind::Receipt { height, id, is_query: false };
+            let read = Read::new(connection, digest, Reader { bank, is_repeat: true }, kind);
+            return self.reads.submit_read(context, read);
         };
-        let index = find_execution_index(&block.block, &id).ok_or(Refusal::TooOld)?;
+        let index = self.executions.find_index(&block.block, &id).ok_or(Refusal::TooOld)?;
         context
             .actions
             .push(Action::Receipts { block: block.clone(), recipients: vec![(connection, index)] });
         Ok(())
     }
 
-    pub fn finish_read(&mut self, context: &mut Context) {
-        self.reads.finish_read(context);
+    /// Handles the end of a read's job. Returns its answer if that lacks remittances.
+    pub fn finish_read(
+        &mut self,
+        context: &mut Context,
+        usage: ReadUsage,
+        outcome: ReadOutcome,
+    ) -> Option<Box<IncompleteAnswer>> {
+        let (mut interrupted, mut incomplete_answer) = (None, None);
+        match outcome {
+            ReadOutcome::Reply(connection, message) => context.send_reply(connection, message),
+            ReadOutcome::Incomplete(answer) => incomplete_answer = Some(answer),
+            ReadOutcome::Interrupted(read, interruption) => {
+                interrupted = Some((read, interruption))
+            }
+        }
+        self.reads.finish_job(context, usage, interrupted);
+        incomplete_answer
     }
 
     /// Answers the requests that `block` executed or refused, and returns how long they waited.
@@ -480,8 +498,9 @@ impl TerminalService {
         while self.recent_blocks.len() > RECENT_BLOCK_COUNT
             || (self.recent_block_bytes > RECENT_BLOCK_BYTES && self.recent_blocks.len() > 1)
         {
-            self.recent_block_bytes -=
-                self.recent_blocks.pop_front().map_or(0, |oldest| estimate_block_bytes(&oldest));
+            let Some(oldest) = self.recent_blocks.pop_front() else { break };
+            self.recent_block_bytes -= estimate_block_bytes(&oldest);
+            self.executions.remove_block(oldest.block.header.height);
         }
         (!arrival_times.is_empty()).then(|| {
             let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;

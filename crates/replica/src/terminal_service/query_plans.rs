@@ -4,17 +4,17 @@ use std::collections::BTreeSet;
 use wulan_types::{
     Access, CertifiedSummary, Day, Digest, EntryPosition, Height, MAX_PAGE_ROWS, MemberChange,
     Micros, PageScope, Period, Query, QueryAnswer, QueryKind, Refusal, RequestId, SECOND,
-    ServerMessage, Signed, StatementProgress,
+    ServerMessage, Signed, StatementProgress, TableRow,
 };
 
-use crate::ConnectionId;
 use crate::context::Context;
 use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
-use crate::queries::{Plan, PositionsRead, Read, ReadKind, create_payment_answer, find_receipt};
+use crate::queries::{Plan, PositionsRead, Read, ReadKind, Reader, create_payment_answer};
 use crate::terminal_service::feed_queue::WaitingFeed;
-use crate::terminal_service::read_queue::Reader;
+use crate::terminal_service::query_queue::AdmittedQuery;
 use crate::terminal_service::{ServiceInputs, ServiceLevel, TerminalService};
+use crate::{Action, ConnectionId};
 
 /// A period that ends at most this long after the replica's clock is refused as `Undecided`.
 const CLOCK_TOLERANCE: Micros = 2 * SECOND;
@@ -36,53 +36,125 @@ fn is_permanent(answer: &QueryAnswer) -> bool {
     }
 }
 
+/// Returns whether a key may read other banks' net positions in an open day. A member's replica holds
+/// every block anyway.
+fn can_read_all_positions(context: &Context, access: Access) -> bool {
+    access.is_admin && context.get_committee().find_replica(access.bank).is_some()
+}
+
+fn require_service(inputs: &ServiceInputs, query: &Query) -> Result<(), Refusal> {
+    // A start may wait for a member's new keys, and that member's operator for this answer.
+    let is_confirmation = matches!(query.kind, QueryKind::KeyChanges { .. });
+    (inputs.service_level != ServiceLevel::Unavailable || is_confirmation)
+        .then_some(())
+        .ok_or(Refusal::NotReady)
+}
+
+fn send_answer(
+    context: &mut Context,
+    inputs: &ServiceInputs,
+    connection: ConnectionId,
+    digest: Digest,
+    answer: QueryAnswer,
+) -> Result<(), Refusal> {
+    if !is_permanent(&answer) {
+        inputs.require_current_state()?;
+    }
+    context.send_reply(connection, ServerMessage::Answer { digest, answer });
+    Ok(())
+}
+
 impl TerminalService {
-    /// Answers a verified query from memory, or starts its read.
+    /// Queues a verified query for [`Self::serve_queries`], or refuses it.
     pub fn handle_query(
         &mut self,
         context: &mut Context,
         inputs: &ServiceInputs,
         connection: ConnectionId,
         digest: Digest,
-        query: &Query,
+        query: Query,
     ) {
-        let is_repeat = self.query_times.may_be_repeat(query);
-        let result =
-            self.plan_query(context, inputs, connection, query).and_then(|plan| match plan {
-                Plan::Answer(answer) => {
-                    if !is_permanent(&answer) {
-                        inputs.require_current_state()?;
-                    }
-                    context.send_reply(connection, ServerMessage::Answer { digest, answer });
-                    Ok(())
-                }
-                Plan::Feed(feed_query) => {
-                    let terminal = query.terminal;
-                    let feed =
-                        WaitingFeed { connection, digest, terminal, is_repeat, query: feed_query };
-                    self.feeds.add_feed(context.now, feed);
-                    Ok(())
-                }
-                Plan::Resolutions(wait) => {
-                    self.resolution_queue.add_query(connection, digest, query.terminal, wait);
-                    Ok(())
-                }
-                Plan::Read(kind) => {
-                    let bank =
-                        inputs.ledger.get_owner(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
-                    let read = Read { connection, digest, kind };
-                    self.reads.submit_read(context, Reader { bank, is_repeat }, read)
-                }
-            });
-        if let Err(reason) = result {
+        if let Err(reason) = self.admit_query(context, inputs, connection, digest, query) {
             context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
         }
+    }
+
+    fn admit_query(
+        &mut self,
+        context: &mut Context,
+        inputs: &ServiceInputs,
+        connection: ConnectionId,
+        digest: Digest,
+        query: Query,
+    ) -> Result<(), Refusal> {
+        require_service(inputs, &query)?;
+        let Some(Access { bank, .. }) = inputs.ledger.get_access(&query.terminal) else {
+            let answer = self.answer_revoked_query(context, inputs, &query)?;
+            return send_answer(context, inputs, connection, digest, answer);
+        };
+        let unix_time = context.get_unix_time();
+        if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
+            return Err(if query.created_at > unix_time {
+                Refusal::TooEarly
+            } else {
+                Refusal::TooOld
+            });
+        }
+        let reader = Reader { bank, is_repeat: self.query_times.may_be_repeat(&query) };
+        self.charge_query(context, connection, bank, &query)?;
+        self.queries.push_query(AdmittedQuery { connection, digest, reader, query })?;
+        context.actions.push(Action::AssignConnection { connection, reader });
+        Ok(())
+    }
+
+    /// Returns when [`Self::serve_queries`] is due.
+    pub fn get_query_deadline(&self) -> Option<Micros> {
+        self.queries.get_deadline()
+    }
+
+    /// Answers queued queries from memory, or starts their reads, within their share of the core thread.
+    pub fn serve_queries(&mut self, context: &mut Context, inputs: &ServiceInputs) {
+        self.queries.begin_poll(context.get_tick_interval());
+        while let Some(admitted) = self.queries.take_due_query(context.now) {
+            if let Err(reason) = self.serve_query(context, inputs, &admitted) {
+                let reason = inputs.mask_stale_refusal(reason);
+                context.send_refusal(admitted.connection, admitted.digest, reason);
+            }
+        }
+    }
+
+    fn serve_query(
+        &mut self,
+        context: &mut Context,
+        inputs: &ServiceInputs,
+        &AdmittedQuery { connection, digest, reader, ref query }: &AdmittedQuery,
+    ) -> Result<(), Refusal> {
+        let (terminal, is_repeat) = (query.terminal, reader.is_repeat);
+        match self.plan_query(context, inputs, query)? {
+            Plan::Answer(answer) => {
+                self.queries.charge_answer(context.now, reader, &answer);
+                send_answer(context, inputs, connection, digest, answer)?
+            }
+            Plan::Feed(query) => {
+                let feed = WaitingFeed { connection, digest, terminal, is_repeat, query };
+                self.feeds.add_feed(context.now, feed)
+            }
+            Plan::Resolutions(wait) => {
+                self.resolution_queue.add_query(connection, digest, terminal, wait)
+            }
+            Plan::Read(kind) => {
+                self.reads.submit_read(context, Read::new(connection, digest, reader, kind))?
+            }
+        }
+        Ok(())
     }
 
     fn answer_from_memory(&self, kind: &ReadKind) -> Option<QueryAnswer> {
         match *kind {
             ReadKind::Receipt { height, id, .. } => {
-                find_receipt(self.find_recent_block(height)?, &id).map(QueryAnswer::Receipt)
+                let certified = self.find_recent_block(height)?;
+                let index = self.executions.find_index(&certified.block, &id)?;
+                Some(QueryAnswer::Receipt(certified.create_receipt(index)?.into()))
             }
             ReadKind::PaymentReceipt { access, position } => create_payment_answer(
                 self.find_recent_block(position.height)?,
@@ -117,27 +189,13 @@ impl TerminalService {
         &mut self,
         context: &Context,
         inputs: &ServiceInputs,
-        connection: ConnectionId,
         query: &Query,
     ) -> Result<Plan, Refusal> {
-        // A start may wait for a member's new keys, and that member's operator for this answer.
-        let is_confirmation = matches!(query.kind, QueryKind::KeyChanges { .. });
-        if inputs.service_level == ServiceLevel::Unavailable && !is_confirmation {
-            return Err(Refusal::NotReady);
-        }
-        let Some(access) = inputs.ledger.get_access(&query.terminal) else {
-            return self.plan_revoked_query(context, inputs, query);
-        };
+        // The replica's state and the key's may have changed while the query was queued.
+        require_service(inputs, query)?;
+        let access = inputs.ledger.get_access(&query.terminal).ok_or(Refusal::UnknownTerminal)?;
         let (bank, has_all_accounts) = (access.bank, access.permissions.has_all_accounts());
         let unix_time = context.get_unix_time();
-        if query.created_at.abs_diff(unix_time) > QUERY_VALIDITY {
-            return Err(if query.created_at > unix_time {
-                Refusal::TooEarly
-            } else {
-                Refusal::TooOld
-            });
-        }
-        self.charge_query(context, connection, bank, query)?;
         let is_current = inputs.service_level == ServiceLevel::Current;
         let plan_page = |scope, start, row_limit: u32| {
             Ok(ReadKind::Page {
@@ -162,7 +220,9 @@ impl TerminalService {
                 Err(Refusal::Undecided) => Err(Refusal::NotAuthorized),
                 result => result.map(filter_lookup),
             },
-            QueryKind::KeyChanges { known_count } => return Ok(plan_changes(context, known_count)),
+            QueryKind::KeyChanges { known_count } => {
+                return Ok(Plan::Answer(list_changes(context, known_count)));
+            }
             QueryKind::Participants => {
                 let participants = inputs.ledger.get_participants().clone();
                 return Ok(Plan::Answer(QueryAnswer::Participants(participants)));
@@ -228,7 +288,12 @@ impl TerminalService {
                 find_certified_day_end(inputs, day).map(ReadKind::ClosedDay)
             }
             QueryKind::Table { table, start } if access.is_admin => {
-                let page = inputs.ledger.view_committed().list_rows(table, bank, start);
+                let mut page = inputs.ledger.view_committed().list_rows(table, bank, start);
+                if !can_read_all_positions(context, access) {
+                    page.rows.retain(
+                        |row| !matches!(row, TableRow::Cap { bank: other, .. } if *other != bank),
+                    );
+                }
                 return Ok(Plan::Answer(QueryAnswer::Table(page)));
             }
             QueryKind::NetPositions { height } | QueryKind::LegacyNetPositions { height } => {
@@ -240,10 +305,7 @@ impl TerminalService {
                     height if height > inputs.certified_height => Err(Refusal::TooEarly),
                     height => Ok(ReadKind::NetPositions(PositionsRead {
                         height,
-                        // A member's replica holds every block anyway.
-                        only_bank: (!access.is_admin
-                            || context.get_committee().find_replica(bank).is_none())
-                        .then_some(bank),
+                        only_bank: (!can_read_all_positions(context, access)).then_some(bank),
                         is_legacy: matches!(query.kind, QueryKind::LegacyNetPositions { .. }),
                     })),
                 }
@@ -262,7 +324,8 @@ impl TerminalService {
             QueryKind::Credit { payer_bank, ref reference } => {
                 inputs.require_current_state()?;
                 let (reference, certified_height) = (reference.clone(), inputs.certified_height);
-                Ok(ReadKind::Credit { access, payer_bank, reference, certified_height })
+                let progress = Box::default();
+                Ok(ReadKind::Credit { access, payer_bank, reference, certified_height, progress })
             }
             QueryKind::KeyDirectory => {
                 let directory = inputs.ledger.view_committed().get_key_directory();
@@ -300,12 +363,12 @@ impl TerminalService {
 
     /// Key changes are public, and an admin key that has submitted its own replacement needs them
     /// to confirm it.
-    fn plan_revoked_query(
+    fn answer_revoked_query(
         &mut self,
         context: &Context,
         inputs: &ServiceInputs,
         query: &Query,
-    ) -> Result<Plan, Refusal> {
+    ) -> Result<QueryAnswer, Refusal> {
         let (QueryKind::KeyChanges { known_count }, Some(bank)) =
             (&query.kind, inputs.ledger.get_owner(&query.terminal))
         else {
@@ -319,7 +382,7 @@ impl TerminalService {
             return Err(Refusal::UnknownTerminal);
         }
         self.signer_quotas.charge_revoked_key(context.now, query.terminal)?;
-        Ok(plan_changes(context, *known_count))
+        Ok(list_changes(context, *known_count))
     }
 
     fn plan_lookup(
@@ -343,8 +406,8 @@ impl TerminalService {
     }
 }
 
-fn plan_changes(context: &Context, known_count: u32) -> Plan {
-    Plan::Answer(QueryAnswer::KeyChanges(context.key_history.list_changes_after(known_count)))
+fn list_changes(context: &Context, known_count: u32) -> QueryAnswer {
+    QueryAnswer::KeyChanges(context.key_history.list_changes_after(known_count))
 }
 
 /// Returns the height of the last block of `day`.

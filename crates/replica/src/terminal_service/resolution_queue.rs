@@ -19,10 +19,15 @@ use crate::queries::{Plan, ReadKind, has_query_share};
 /// Beyond its bank's share of this many reservations, a query does not wait.
 const CAPACITY: usize = 1 << 18;
 
+/// Each block examines every waiting query, which takes as long as several reservations.
+fn compute_weight(reservations: &[EntryPosition]) -> usize {
+    reservations.len().max(16)
+}
+
 #[derive(Default)]
 pub(super) struct ResolutionQueue {
     queries: Vec<(ConnectionId, Digest, PublicKey, ResolutionWait)>,
-    /// The reservations in `queries`, in all and by bank.
+    /// The weight of `queries`, in all and by bank.
     total_count: usize,
     bank_counts: HashMap<BankId, usize>,
     /// No query ends before this time, unless a block resolves one of its reservations.
@@ -45,8 +50,8 @@ impl ResolutionQueue {
         terminal: PublicKey,
         wait: ResolutionWait,
     ) {
-        self.total_count += wait.reservations.len();
-        *self.bank_counts.entry(wait.bank).or_default() += wait.reservations.len();
+        self.total_count += compute_weight(&wait.reservations);
+        *self.bank_counts.entry(wait.bank).or_default() += compute_weight(&wait.reservations);
         self.due_at = self.due_at.min(wait.deadline);
         self.queries.push((connection, digest, terminal, wait));
     }
@@ -178,8 +183,9 @@ impl TerminalService {
         queue.due_at = queue.queries.iter().map(|own| own.3.deadline).fold(Micros::MAX, u64::min);
         queue.checked_height = inputs.certified_height;
         for (connection, digest, terminal, ResolutionWait { bank, reservations, .. }) in due {
-            self.resolution_queue.total_count -= reservations.len();
-            *self.resolution_queue.bank_counts.entry(bank).or_default() -= reservations.len();
+            self.resolution_queue.total_count -= compute_weight(&reservations);
+            *self.resolution_queue.bank_counts.entry(bank).or_default() -=
+                compute_weight(&reservations);
             // The key may have been revoked or restricted during the wait.
             let Some(access) = inputs.ledger.get_access(&terminal) else {
                 context.send_refusal(connection, digest, Refusal::UnknownTerminal);

@@ -1,12 +1,16 @@
 //! The terminal service's rate limits and waiters, at replica 0.
 
+mod access;
+mod shares;
+
 use wulan_mempool::Mempool;
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
 use crate::context::Context;
 use crate::executor::Executor;
-use crate::terminal_service::{ServiceInputs, ServiceLevel, TerminalService};
+use crate::queries::Read;
+use crate::terminal_service::{ReadUsage, ServiceInputs, ServiceLevel, TerminalService};
 use crate::{Action, ConnectionId, ReplicaConfig, Setup};
 
 const OFFERED_COUNT: usize = 30;
@@ -102,7 +106,8 @@ impl Fixture {
             QueryKind::Feed { bank: BankId(bank), start: EntryPosition::default(), row_limit: 1 };
         let (inputs, digest) = (create_inputs(&self.executor, 0), Digest::default());
         let query = Query { terminal, created_at, kind };
-        self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, &query);
+        self.terminal_service.handle_query(&mut self.context, &inputs, connection, digest, query);
+        self.terminal_service.serve_queries(&mut self.context, &inputs);
     }
 
     /// Removes all actions, and returns the number of `Busy` refusals among them.
@@ -347,7 +352,14 @@ fn answer_query(
     let Fixture { executor, context, terminal_service, certified_height, .. } = fixture;
     let inputs = ServiceInputs { service_level, ..create_inputs(executor, *certified_height) };
     let query = Query { terminal, created_at: context.now, kind };
-    terminal_service.handle_query(context, &inputs, TERMINAL_CONNECTION, Digest::default(), &query);
+    terminal_service.handle_query(
+        context,
+        &inputs,
+        TERMINAL_CONNECTION,
+        Digest::default(),
+        query.clone(),
+    );
+    terminal_service.serve_queries(context, &inputs);
     match context.actions.pop() {
         Some(Action::Reply { message: ServerMessage::Answer { answer, .. }, .. }) => {
             Ok(Some(answer))
@@ -511,13 +523,13 @@ fn one_bank_leaves_disk_reads_for_another() {
     assert_eq!(fixture.take_busy_count(), 0, "one bank holds every disk read");
 }
 
-/// Returns the connections of the disk reads that have started since the last call.
-fn take_started_reads(fixture: &mut Fixture) -> Vec<ConnectionId> {
-    let connections = fixture.context.actions.drain(..).filter_map(|action| match action {
-        Action::Run(crate::Job(crate::job::Task::Read(read, _))) => Some(read.connection),
+/// Returns the disk reads that have started since the last call.
+fn take_started_reads(fixture: &mut Fixture) -> Vec<Read> {
+    let reads = fixture.context.actions.drain(..).filter_map(|action| match action {
+        Action::Run(crate::Job(crate::job::Task::Read(read, _))) => Some(*read),
         _ => None,
     });
-    connections.collect()
+    reads.collect()
 }
 
 #[test]
@@ -532,11 +544,12 @@ fn new_query_does_not_wait_for_the_backlog_of_other_banks_or_of_replays() {
     let mut started = take_started_reads(&mut fixture);
     let mut finished_count = 0;
     while finished_count < started.len() {
-        fixture.terminal_service.finish_read(&mut fixture.context);
+        let usage = ReadUsage::new(&started[finished_count], 0);
+        fixture.terminal_service.reads.finish_job(&mut fixture.context, usage, None);
         started.extend(take_started_reads(&mut fixture));
         finished_count += 1;
     }
-    let index = started.iter().position(|&connection| connection == TERMINAL_CONNECTION);
+    let index = started.iter().position(|read| read.connection == TERMINAL_CONNECTION);
     assert!(index.is_some_and(|index| index <= 16), "the new query is read {index:?}");
     assert!((64..=150).contains(&started.len()), "{} reads were admitted", started.len());
 }
@@ -631,8 +644,9 @@ fn a_feed_query_waits_for_a_row_of_its_bank_or_for_its_deadline() {
             let query = FeedQuery::new(BankId(bank), EntryPosition::default());
             let kind = QueryKind::ProvenFeed(FeedQuery { max_wait_ms: 500, ..query });
             let query = Query { terminal, created_at: context.get_unix_time(), kind };
-            service.handle_query(context, &inputs, 0, Digest::default(), &query);
+            service.handle_query(context, &inputs, 0, Digest::default(), query);
         }
+        service.serve_queries(context, &inputs);
         service.serve_feeds(context, &inputs, &Default::default());
         read_counts
             .push(context.actions.drain(..).filter(|own| matches!(own, Action::Run(_))).count());

@@ -9,6 +9,8 @@ use crate::{
 
 /// A page ends with the row that reaches this size, which leaves room for that row and the proof.
 const MAX_ROW_BYTES: usize = MAX_SERVER_MESSAGE_BYTES / 2;
+/// A page also ends once it has loaded this much from earlier blocks, for rows in any order.
+const MAX_EARLIER_BYTES: usize = 8 * MAX_ROW_BYTES;
 
 pub struct FeedPageBuilder {
     query: FeedQuery,
@@ -38,8 +40,7 @@ impl FeedPageBuilder {
         block: &Block,
         mut find_remittances: impl FnMut(Height, &mut RemittanceSearch),
     ) -> &[FeedRow] {
-        let (FeedQuery { bank, start, with_remittances, .. }, height) =
-            (self.query, block.header.height);
+        let (FeedQuery { bank, start, .. }, height) = (self.query, block.header.height);
         let mut heads = block.commitments.iter().flat_map(|own| &own.previous_heads);
         // A close is no row of a bank that was added later.
         let Some(&(_, previous_head)) = heads.find(|(own, _)| *own == bank) else { return &[] };
@@ -52,20 +53,8 @@ impl FeedPageBuilder {
         if rows.is_empty() {
             return &[];
         }
-        let mut missing_lengths = foldhash::HashMap::default();
-        let searched_rows = rows.iter_mut().take_while(|_| with_remittances);
-        for (request_height, group) in FeedRow::group_by_request_block(searched_rows, height) {
-            let mut search = RemittanceSearch::new(group);
-            find_remittances(request_height, &mut search);
-            missing_lengths.extend(search.into_missing_lengths());
-        }
-        let last_index = rows.iter().position(|row| {
-            self.byte_count += borsh::object_length(row).unwrap_or(MAX_ROW_BYTES);
-            self.byte_count += missing_lengths.get(&row.entry.id).unwrap_or(&0);
-            self.row_count += 1;
-            self.is_full()
-        });
-        rows.truncate(last_index.map_or(usize::MAX, |index| index + 1));
+        let row_count = self.fill_rows(&mut rows, height, &mut find_remittances);
+        rows.truncate(row_count);
         if first > 0 {
             // One row always stays outside the groups, since its index shows that they precede `start`.
             let mut grouped = hash_rows(entries[..first].iter().copied());
@@ -82,6 +71,52 @@ impl FeedPageBuilder {
         self.previous_head.get_or_insert(previous_head);
         self.blocks.push(FeedBlock { height, ledger_time: block.header.ledger_time, rows });
         self.blocks.last().map_or(&[], |block| &block.rows)
+    }
+
+    /// Loads remittances in the order of the `rows` of block `height`, until the page is full.
+    /// Returns the number of rows that it takes, which is at least one.
+    fn fill_rows(
+        &mut self,
+        rows: &mut [FeedRow],
+        height: Height,
+        find_remittances: &mut impl FnMut(Height, &mut RemittanceSearch),
+    ) -> usize {
+        let measure_row = |row: &FeedRow| borsh::object_length(row).unwrap_or(MAX_ROW_BYTES);
+        let indexes = Vec::from_iter(rows.iter().map(|row| row.index));
+        // `None` until the row's group is loaded.
+        let mut row_lengths = Vec::from_iter(rows.iter().map(|row| {
+            (!self.query.with_remittances || row.entry.has_empty_remittance())
+                .then(|| measure_row(row))
+        }));
+        let searched_rows = rows.iter_mut().take_while(|_| self.query.with_remittances);
+        let mut groups = Vec::from_iter(FeedRow::group_by_request_block(searched_rows, height));
+        groups.sort_by_key(|(_, group)| std::cmp::Reverse(group[0].index));
+        let mut earlier_bytes = 0;
+        for offset in 0..indexes.len() {
+            if row_lengths[offset].is_none() && earlier_bytes >= MAX_EARLIER_BYTES {
+                self.byte_count = MAX_ROW_BYTES;
+                return offset;
+            }
+            if let Some((request_height, mut group)) =
+                groups.pop_if(|_| row_lengths[offset].is_none())
+            {
+                let mut search = RemittanceSearch::new(group.iter_mut().map(|row| &mut **row));
+                find_remittances(request_height, &mut search);
+                let missing_lengths = search.into_missing_lengths();
+                for row in group {
+                    let length =
+                        measure_row(row) + missing_lengths.get(&row.entry.id).unwrap_or(&0);
+                    row_lengths[indexes.partition_point(|&index| index < row.index)] = Some(length);
+                    earlier_bytes += if request_height < height { length } else { 0 };
+                }
+            }
+            self.byte_count += row_lengths[offset].unwrap_or(0);
+            self.row_count += 1;
+            if self.is_full() {
+                return offset + 1;
+            }
+        }
+        indexes.len()
     }
 
     /// `anchor` is the last appended block, or a later one if the bank has no row in between.

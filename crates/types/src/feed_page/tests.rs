@@ -2,7 +2,9 @@ use std::sync::Arc;
 
 use super::*;
 use crate::testing::{TestChain, TestCluster, create_transfer_entry};
-use crate::{Batch, Operation, Reference, Request, Tip};
+use crate::{
+    AccountId, Batch, Operation, Reference, ReferencedTransfer, Request, ResolvedReservation, Tip,
+};
 use crate::{Block, MAX_SERVER_MESSAGE_BYTES, Outcome, Rejection, decode, encode};
 
 const BANK: BankId = BankId(1);
@@ -212,5 +214,47 @@ fn only_a_changed_remittance_or_root_is_removed() {
         page.remove_false_remittances(&chain.cluster.committee);
         let removed = page.iterate_rows_mut().filter(|row| row.remittance.is_none());
         assert_eq!(Vec::from_iter(removed.map(|row| row.index as usize)), [index]);
+    }
+}
+
+/// The reservations lie in 100 earlier blocks, and each remittance has 120 kB.
+#[test]
+fn page_of_resolutions_loads_few_remittances_beyond_its_rows() {
+    let cluster = TestCluster::new(4);
+    let signer = cluster.create_signer("terminal", 0, 0);
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+    let transfer = Arc::new(ReferencedTransfer::new(from, to, 1, "R".parse().unwrap(), b""));
+    let requests = Vec::from_iter((0..1_000).map(|time| {
+        let operation = Operation::Transfer { from, to, amount: 1 };
+        Request::sign(&*signer, &cluster.committee.cluster_id, time, operation, &[7; 120_000])
+    }));
+    for get_height in [|index| 1 + index / 10, |index| 1 + index % 100] {
+        let get_height: fn(Height) -> Height = get_height;
+        let mut chain = TestChain::new(cluster.clone(), 0);
+        (0..100).for_each(|_| chain.append_block(0, Vec::new()));
+        let create_timeout = |(index, request): (Height, &Request)| {
+            let reservation = EntryPosition { height: get_height(index), index: 0 };
+            let resolution =
+                ResolvedReservation { reservation, reason: None, transfer: transfer.clone() };
+            Entry {
+                operation: Operation::Resolution(resolution.into()),
+                ..Entry::new(request, Outcome::Rejected(Rejection::TimedOut))
+            }
+        };
+        chain.append_block(0, (0..).zip(requests.iter().flatten()).map(create_timeout).collect());
+        let query = FeedQuery { with_remittances: true, ..create_query(101, 0, 10_000) };
+        let (mut builder, mut loaded_count) = (FeedPageBuilder::new(query), 0);
+        let rows = builder.append_block(chain.get_block(101), |height, search| {
+            for (_, request) in
+                (0..).zip(requests.iter().flatten()).filter(|own| get_height(own.0) == height)
+            {
+                search.add_request(request);
+                loaded_count += 1;
+            }
+        });
+        assert!(rows.len() >= 14 && rows.iter().all(|row| row.remittance.is_some()));
+        assert!(loaded_count <= 140 && builder.is_full(), "{loaded_count} remittances");
+        let page = builder.finish_page(chain.get_block(101), chain.certify_block(101)).unwrap();
+        assert!(check_page(&chain, &query, page));
     }
 }

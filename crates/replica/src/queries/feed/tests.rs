@@ -37,7 +37,7 @@ impl TestHistory {
         let read = FeedRead { query, latest, recent_blocks, recent_payloads, is_current: true };
         let keyring =
             Keyring { committee: committee.clone().into(), ..self.chain.cluster.create_keyring(0) };
-        let (page, _) = read.read_page(self, &keyring)?.unwrap();
+        let (page, _) = read.read_page(&TimedHistory::new(self, &|| 0, true), &keyring)?.unwrap();
         assert!(page.verify_rows(&committee.cluster_id, &query));
         Ok(page)
     }

@@ -6,17 +6,17 @@ use std::sync::Arc;
 use wulan_ledger::RecordStatus;
 use wulan_storage::history::{HistoryReader, IndexKey};
 use wulan_types::{
-    Access, BankId, Block, DAY, Entry, EntryPosition, Height, Micros, Operation, Outcome,
-    PaymentStatus, PaymentView, RecordedContent, Reference, Refusal, Rejection, StatementRow,
-    StatusSubject,
+    Access, BankId, Block, DAY, Entry, EntryPosition, Height, MILLISECOND, Micros, Operation,
+    Outcome, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal, Rejection,
+    StatementRow, StatusSubject,
 };
 
-use crate::queries::get_refusal;
+use super::block_scan::{BlockScan, ScanStep};
+use crate::queries::timed_history::TimedHistory;
+use crate::queries::{ReadFailure, get_refusal};
 
-/// The most blocks that one search reads. A bank can repeat a reference in any number of them.
-const MAX_BLOCK_COUNT: usize = 256;
-/// A lookup searches this many of the latest blocks first, and then twice as many in each step.
-const FIRST_STEP_HEIGHTS: Height = 1 << 16;
+/// A search pauses after this time, so that other reads can run.
+const TIME_SLICE: Micros = 20 * MILLISECOND;
 
 /// Returns whether the history may show more of a reference than `status`. An imported settlement is
 /// only a claim, but the history may have the settlement itself.
@@ -93,42 +93,75 @@ fn has_date_of(
     })
 }
 
+/// What the search for one subject keeps while it is paused.
+#[derive(Default)]
+pub(crate) struct SearchProgress {
+    scan: Option<BlockScan>,
+    /// The verdict that holds unless a further block has a decisive one.
+    provisional_verdict: Option<PaymentStatus>,
+    uncompared: Option<RecordedContent>,
+    /// Whether the reference has settled under another content rule.
+    has_other_settlement: bool,
+}
+
+/// One job's searches. Each ends with its result, or as [`ReadFailure::Paused`].
 pub(crate) struct HistorySearch<'a> {
-    history: &'a dyn HistoryReader,
+    history: &'a TimedHistory<'a>,
     access: Access,
     certified_height: Height,
+    oldest_height: Height,
     /// The rows of one file are mostly in the same block.
     latest_block: Option<Arc<Block>>,
+    has_run_step: bool,
 }
 
 impl<'a> HistorySearch<'a> {
-    pub fn new(history: &'a dyn HistoryReader, access: Access, certified_height: Height) -> Self {
-        Self { history, access, certified_height, latest_block: None }
+    pub fn new(
+        history: &'a TimedHistory<'a>,
+        access: Access,
+        certified_height: Height,
+    ) -> Result<Self, Refusal> {
+        let (watermark, latest_height) = history.get_heights().into_inner();
+        if latest_height < certified_height {
+            return Err(Refusal::Undecided);
+        }
+        let (oldest_height, latest_block) = (watermark.max(1), None);
+        Ok(Self {
+            history,
+            access,
+            certified_height,
+            oldest_height,
+            latest_block,
+            has_run_step: false,
+        })
     }
 
     /// Completes what the records say of `subject`.
-    pub fn find_status(
+    pub(in crate::queries) fn find_status(
         &mut self,
         subject: &StatusSubject,
         status: RecordStatus,
-    ) -> Result<PaymentStatus, Refusal> {
-        if *self.history.get_heights().end() < self.certified_height {
-            return Err(Refusal::Undecided);
-        }
-        match (subject, status) {
+        progress: &mut SearchProgress,
+    ) -> Result<PaymentStatus, ReadFailure> {
+        let result = match (subject, status) {
             (StatusSubject::Payment { transfer, credit }, RecordStatus::Expired(times)) => {
-                self.find_first_result(&PaymentView { transfer, credit: *credit }, times)
+                self.find_first_result(&PaymentView { transfer, credit: *credit }, times, progress)
             }
-            (StatusSubject::Reference(reference), RecordStatus::Known(mut status)) => {
-                if lacks_verdict(status) {
-                    status = self.find_latest_verdict(reference, status)?;
-                }
-                self.check_access(status).map(|()| status)
+            (StatusSubject::Reference(reference), RecordStatus::Known(status)) => {
+                let result = match lacks_verdict(status) {
+                    true => self.find_latest_verdict(reference, status, progress),
+                    false => Ok(status),
+                };
+                result.and_then(|status| Ok(self.check_access(status).map(|()| status)?))
             }
             (_, RecordStatus::Known(status)) => Ok(status),
-            (_, RecordStatus::Undecided) => Err(Refusal::Undecided),
+            (_, RecordStatus::Undecided) => Err(Refusal::Undecided.into()),
             (_, RecordStatus::Expired(_)) => Ok(PaymentStatus::Expired),
+        };
+        if !matches!(result, Err(ReadFailure::Paused)) {
+            *progress = SearchProgress::default();
         }
+        result
     }
 
     fn read_block(&mut self, height: Height) -> Result<Arc<Block>, Refusal> {
@@ -139,27 +172,41 @@ impl<'a> HistorySearch<'a> {
         Ok(self.latest_block.insert(block).clone())
     }
 
-    /// Lists the blocks in `heights` that may have the `reference` of `bank`, oldest first and lazily.
-    fn find_blocks(
+    /// The scan goes up from `first_height`, or else down from the certified block.
+    fn create_scan(
         &self,
         bank: BankId,
         reference: &Reference,
-        heights: RangeInclusive<Height>,
-    ) -> impl Iterator<Item = Result<Height, Refusal>> + use<'a> {
-        let (history, key) = (self.history, IndexKey::Reference(bank, reference.clone()));
-        let ((mut next_height, last_height), mut found) =
-            (heights.into_inner(), Vec::new().into_iter());
-        std::iter::from_fn(move || {
-            while found.as_slice().is_empty() && next_height <= last_height {
-                match history.find_blocks(&key, next_height..=last_height) {
-                    Ok(matches) => {
-                        (found, next_height) = (matches.heights.into_iter(), matches.next_height)
-                    }
-                    Err(error) => return Some(Err(get_refusal(error))),
-                }
+        first_height: Option<Height>,
+    ) -> BlockScan {
+        let key = IndexKey::Reference(bank, reference.clone());
+        let heights = first_height.unwrap_or(0)..self.certified_height + 1;
+        BlockScan::new(key, heights, first_height.is_none())
+    }
+
+    /// Returns `None` only after the whole scan.
+    fn find_next_height(&mut self, scan: &mut BlockScan) -> Result<Option<Height>, ReadFailure> {
+        loop {
+            if std::mem::replace(&mut self.has_run_step, true)
+                && self.history.measure_duration() >= TIME_SLICE
+            {
+                return Err(ReadFailure::Paused);
             }
-            found.next().map(Ok)
-        })
+            match scan.run_step(self.history, self.oldest_height).map_err(get_refusal)? {
+                ScanStep::Block(height) => return Ok(Some(height)),
+                ScanStep::Searched => {}
+                ScanStep::End => return Ok(None),
+            }
+        }
+    }
+
+    /// Returns a retained height below which no block has a ledger time of `time` or later.
+    fn find_first_height(&self, time: Micros) -> Result<Height, Refusal> {
+        let oldest = self.history.find_next_block(self.oldest_height).map_err(get_refusal)?;
+        if oldest.is_none_or(|(_, oldest_time)| oldest_time >= time) {
+            return Ok(self.oldest_height);
+        }
+        Ok(*self.history.find_heights(time..=time).map_err(get_refusal)?.start())
     }
 
     /// Lists the bank's entries with `reference` in one block.
@@ -185,30 +232,30 @@ impl<'a> HistorySearch<'a> {
         &mut self,
         payment: &PaymentView,
         times: RangeInclusive<Micros>,
-    ) -> Result<PaymentStatus, Refusal> {
-        let oldest_height = *self.history.get_heights().start();
+        progress: &mut SearchProgress,
+    ) -> Result<PaymentStatus, ReadFailure> {
+        let SearchProgress {
+            scan,
+            provisional_verdict: undated_verdict,
+            uncompared,
+            has_other_settlement,
+        } = progress;
+        let reference = &payment.transfer.reference;
         let late_credit = payment.credit.filter(|_| payment.transfer.terms.date.is_none());
-        // An undated request may have carried the payment on its date in any time zone.
-        let first_time = times.start().saturating_sub(DAY);
-        let first_height = match late_credit {
-            Some(credit) => credit.position.height,
+        let scan = match scan {
+            Some(scan) => scan,
             None => {
-                *self.history.find_heights(first_time..=first_time).map_err(get_refusal)?.start()
+                let first_height = match late_credit {
+                    Some(credit) => credit.position.height,
+                    // An undated request may have carried the payment on its date in any time zone.
+                    None => self.find_first_height(times.start().saturating_sub(DAY))?,
+                };
+                scan.insert(self.create_scan(self.access.bank, reference, Some(first_height)))
             }
         };
-        let mut is_absent =
-            late_credit.is_some_and(|credit| credit.position.height >= oldest_height);
-        let (mut undated_verdict, mut uncompared) = (None, None::<RecordedContent>);
         // The lifetime may have been longer than it is now, so the search does not end with `times`.
-        let (reference, heights) =
-            (&payment.transfer.reference, oldest_height.max(first_height)..=self.certified_height);
-        for (block_count, height) in
-            self.find_blocks(self.access.bank, reference, heights).enumerate()
-        {
-            if block_count == MAX_BLOCK_COUNT {
-                return Ok(PaymentStatus::Expired);
-            }
-            for row in self.list_rows(reference, height?)? {
+        while let Some(height) = self.find_next_height(scan)? {
+            for row in self.list_rows(reference, height)? {
                 let Entry { operation, outcome, .. } = &row.entry;
                 match find_verdict_on(&row, payment, *times.end()) {
                     Some(PaymentStatus::OtherRule(recorded)) => {
@@ -220,11 +267,11 @@ impl<'a> HistorySearch<'a> {
                     Some(status @ PaymentStatus::Settled(_)) => return Ok(status),
                     Some(status) if operation.get_terms().date.is_some() => return Ok(status),
                     // Only a rejection without a date can precede a settlement.
-                    status => undated_verdict = undated_verdict.or(status),
+                    status => *undated_verdict = undated_verdict.or(status),
                 }
                 let rule = operation.view_payment().map(|other| other.get_content_rule());
-                is_absent &=
-                    *outcome != Outcome::Settled || rule == Some(payment.get_content_rule());
+                *has_other_settlement |=
+                    *outcome == Outcome::Settled && rule != Some(payment.get_content_rule());
             }
         }
         // A settlement that may be this payment's prevails over a rejection.
@@ -233,32 +280,21 @@ impl<'a> HistorySearch<'a> {
         {
             return Ok(PaymentStatus::OtherRule(recorded));
         }
+        let is_absent = !*has_other_settlement
+            && late_credit.is_some_and(|credit| credit.position.height >= self.oldest_height);
         let late_status =
             PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None };
         Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
     }
 
-    /// Divides the retained heights into ranges of growing length, latest first.
-    fn list_steps(&self) -> impl Iterator<Item = RangeInclusive<Height>> + use<> {
-        let oldest_height = (*self.history.get_heights().start()).max(1);
-        let (mut last_height, mut length) = (self.certified_height, FIRST_STEP_HEIGHTS);
-        std::iter::from_fn(move || {
-            let heights = last_height.saturating_sub(length).max(oldest_height)..=last_height;
-            (last_height, length) = (heights.start() - 1, length.saturating_mul(2));
-            (!heights.is_empty()).then_some(heights)
-        })
-    }
-
     /// Finds the latest credit or reservation that `payer_bank` has paid to the key's accounts.
-    pub fn find_credit(
+    pub(in crate::queries) fn find_credit(
         &mut self,
         payer_bank: BankId,
         reference: &Reference,
-    ) -> Result<EntryPosition, Refusal> {
-        if *self.history.get_heights().end() < self.certified_height {
-            return Err(Refusal::Undecided);
-        }
-        let (access, mut block_count) = (self.access, 0);
+        progress: &mut SearchProgress,
+    ) -> Result<EntryPosition, ReadFailure> {
+        let access = self.access;
         let is_credit = |entry: &Entry| {
             entry.is_credit_with(payer_bank, reference)
                 && entry
@@ -266,51 +302,40 @@ impl<'a> HistorySearch<'a> {
                     .get_transfer()
                     .is_some_and(|(_, to, _)| access.can_read_account(to))
         };
-        for step in self.list_steps() {
-            let heights = self.find_blocks(payer_bank, reference, step);
-            for height in heights.collect::<Result<Vec<_>, _>>()?.into_iter().rev() {
-                block_count += 1;
-                if block_count > MAX_BLOCK_COUNT {
-                    return Err(Refusal::TooOld);
-                } else if let Some(index) =
-                    self.read_block(height)?.entries.iter().rposition(is_credit)
-                {
-                    return Ok(EntryPosition { height, index: index as u32 });
-                }
+        let scan =
+            progress.scan.get_or_insert_with(|| self.create_scan(payer_bank, reference, None));
+        while let Some(height) = self.find_next_height(scan)? {
+            if let Some(index) = self.read_block(height)?.entries.iter().rposition(is_credit) {
+                progress.scan = None;
+                return Ok(EntryPosition { height, index: index as u32 });
             }
         }
-        Err(Refusal::NotAuthorized)
+        Err(Refusal::NotAuthorized.into())
     }
 
     /// `status` is that of the records. Only a settlement replaces an imported one.
     fn find_latest_verdict(
         &mut self,
         reference: &Reference,
-        mut status: PaymentStatus,
-    ) -> Result<PaymentStatus, Refusal> {
-        let mut block_count = 0;
-        for step in self.list_steps() {
-            let heights: Vec<_> =
-                self.find_blocks(self.access.bank, reference, step).collect::<Result<_, _>>()?;
-            for height in heights.into_iter().rev() {
-                if block_count == MAX_BLOCK_COUNT {
-                    return Ok(PaymentStatus::Expired);
-                }
-                block_count += 1;
-                let rows = self.list_rows(reference, height)?;
-                let rows = rows.iter().rev().filter(|row| !is_conflict(&row.entry));
-                for verdict in rows.filter_map(get_verdict) {
-                    match (status, verdict) {
-                        (_, PaymentStatus::NotComparable) => status = verdict,
-                        (PaymentStatus::Unused, _) | (_, PaymentStatus::Settled(_)) => {
-                            return Ok(verdict);
-                        }
-                        _ => return Ok(status),
+        status: PaymentStatus,
+        SearchProgress { scan, provisional_verdict, .. }: &mut SearchProgress,
+    ) -> Result<PaymentStatus, ReadFailure> {
+        let scan = scan.get_or_insert_with(|| self.create_scan(self.access.bank, reference, None));
+        let status = provisional_verdict.get_or_insert(status);
+        while let Some(height) = self.find_next_height(scan)? {
+            let rows = self.list_rows(reference, height)?;
+            let rows = rows.iter().rev().filter(|row| !is_conflict(&row.entry));
+            for verdict in rows.filter_map(get_verdict) {
+                match (*status, verdict) {
+                    (_, PaymentStatus::NotComparable) => *status = verdict,
+                    (PaymentStatus::Unused, _) | (_, PaymentStatus::Settled(_)) => {
+                        return Ok(verdict);
                     }
+                    _ => return Ok(*status),
                 }
             }
         }
-        Ok(status)
+        Ok(*status)
     }
 
     /// A key with an account range learns of a reference only if it may read the payment.

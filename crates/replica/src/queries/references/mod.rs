@@ -1,5 +1,6 @@
 //! Queries about payments, as of the state in which they arrived.
 
+mod block_scan;
 mod history;
 
 use wulan_ledger::{Ledger, RecordStatus, ReferenceExtents, ReferenceReads, StatusLookup};
@@ -9,10 +10,12 @@ use wulan_types::{
 };
 
 pub(super) use self::history::HistorySearch;
+pub(crate) use self::history::SearchProgress;
 use self::history::lacks_verdict;
-use super::{Plan, ReadKind};
+use super::timed_history::TimedHistory;
+use super::{Plan, ReadFailure, ReadKind};
 
-/// The most subjects of one query that are searched in the history. It bounds the time of one read.
+/// The most subjects of one query that are searched in the history.
 const MAX_SEARCH_COUNT: usize = 16;
 
 pub(crate) struct StatusQuery {
@@ -20,6 +23,12 @@ pub(crate) struct StatusQuery {
     height: Height,
     access: Access,
     lookups: Vec<StatusLookup>,
+    /// What the records say of each lookup, once they are read.
+    records: Vec<RecordStatus>,
+    /// Those of the first lookups.
+    statuses: Vec<PaymentStatus>,
+    search_count: usize,
+    progress: SearchProgress,
 }
 
 impl StatusQuery {
@@ -38,7 +47,8 @@ impl StatusQuery {
             .iter()
             .map(|subject| ledger.look_up_status(access, subject.clone(), unix_time));
         let lookups = lookups.collect::<Option<_>>().ok_or(Refusal::NotAuthorized)?;
-        let query = Self { height, access, lookups };
+        let (records, statuses, search_count, progress) = Default::default();
+        let query = Self { height, access, lookups, records, statuses, search_count, progress };
         let mut statuses = Vec::new();
         for lookup in &query.lookups {
             let status = match lookup.find_status(&ReferenceExtents::default()) {
@@ -76,30 +86,41 @@ impl StatusQuery {
         Ok(QueryAnswer::PaymentStatuses { height: self.height, statuses })
     }
 
-    /// After a failed read the terminal asks another replica.
-    pub fn read_answer(&self, store: &dyn Store) -> Result<QueryAnswer, Refusal> {
+    fn read_records(&self, store: &dyn Store) -> Option<Vec<RecordStatus>> {
         let mut reads = ReferenceReads::default();
         for lookup in &self.lookups {
             reads.add_reads(
                 lookup.find_status(&ReferenceExtents::default()).err().unwrap_or_default(),
             );
         }
-        let extents = reads
-            .load_extents(|ranges| store.read_chunk_ranges(ranges))
-            .ok_or(Refusal::NotReady)?;
-        let mut search = HistorySearch::new(store, self.access, self.height);
-        let (mut statuses, mut search_count) = (Vec::new(), 0);
-        for lookup in &self.lookups {
-            let status = lookup.find_status(&extents).or(Err(Refusal::NotReady))?;
-            statuses.push(match self.get_final_status(lookup, &status) {
-                Some(status) => status,
-                None if search_count == MAX_SEARCH_COUNT => break,
-                None => {
-                    search_count += 1;
-                    search.find_status(&lookup.subject, status)?
-                }
-            });
+        let extents = reads.load_extents(|ranges| store.read_chunk_ranges(ranges))?;
+        self.lookups.iter().map(|lookup| lookup.find_status(&extents).ok()).collect()
+    }
+
+    /// After a failed read the terminal asks another replica.
+    pub(super) fn read_answer(
+        &mut self,
+        store: &dyn Store,
+        history: &TimedHistory,
+    ) -> Result<QueryAnswer, ReadFailure> {
+        if self.records.is_empty() {
+            self.records = self.read_records(store).ok_or(Refusal::NotReady)?;
         }
-        self.create_answer(statuses)
+        let mut search = HistorySearch::new(history, self.access, self.height);
+        for (lookup, record) in self.lookups.iter().zip(&self.records).skip(self.statuses.len()) {
+            let status = match self.get_final_status(lookup, record) {
+                Some(status) => status,
+                None if self.search_count == MAX_SEARCH_COUNT => break,
+                None => {
+                    let search = search.as_mut().map_err(|reason| *reason)?;
+                    let status =
+                        search.find_status(&lookup.subject, record.clone(), &mut self.progress)?;
+                    self.search_count += 1;
+                    status
+                }
+            };
+            self.statuses.push(status);
+        }
+        Ok(self.create_answer(self.statuses.clone())?)
     }
 }
