@@ -43,7 +43,7 @@ In the product:
 In the simulator itself:
 
 - The log moves an unexecuted batch to its end to free a file. After a restart, the model took that for a round header logged before its batch.
-- A file that cannot be opened counts as damaged until a later attempt succeeds, and so does a fragment whose second rename a crash prevented. The first check demanded that an intact disk never reports damage.
+- A file that cannot be opened counts as damaged until a later attempt succeeds, and so does a fragment whose second rename a crash prevented. The first check demanded that an intact disk never reports damage. It was right: those were [B604](bugs/b604-open-errors-stop-a-replica.md) and B700, and the check is restored.
 - The checker and the simulated operator did not know that a genesis without a rules version refuses undated proposals.
 - A batch can be logged between the commit of a fetched snapshot and its use. The model expected the storage to keep that share, although its block was certified without it.
 

@@ -267,3 +267,15 @@ It now [uses those three](bugs/b153-history-below-gap.md#evidence-that-the-fill-
 | Tests of terms, and the outside client | The new flag, and moved imports | As strict |
 | `test_restore_reports_each_gap_…` (03ae30bb) | Waits for the payer's archive | Sound: pruning does not promise decoded remittances. The wait has a timeout, and the assertions are the same |
 | The client tests' servers (af9cc120) | Reserve the UDP port, and end the previous session's task | As strict: no assertion or behaviour changed |
+
+## T11, T12 and T17: the simulator's checks of storage and progress
+
+A model that had written none of these checks reviewed them.
+
+| Id | Gap | Now |
+|---|---|---|
+| T11 | After one injected error, any stop that named the data directory was excused. | A running replica may stop only after damage, or with the text of an injected `EIO` or `ENOSPC`. That caught [B604](bugs/b604-open-errors-stop-a-replica.md). |
+| T12 | "An intact disk never reports damage" was deleted after it had caught [B700](bugs/b700-crash-reports-damage.md). | It is restored, and without its exemption after injected errors. |
+| T17 | Seed 5202695 failed because a failed open counted as damage, which only one of two checks excused. | The product waits for a descriptor instead, so neither check has an exemption. |
+| T17 | Seed 5206361 required the archive of a member whose first attestation its own replica had not executed yet. | A rebuild requires it if the member had attested before its loss. `check_margins` covers a later attestation. |
+| T17 | One sample in which all replicas were ready ended the recovery. | They must stay ready for as long as they took to become so, up to 5 s, and the message names the unready ones. |

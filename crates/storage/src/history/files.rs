@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use wulan_types::Height;
 
+use super::catalog::HeightSet;
 use super::segment::{DiskSource, Segment, SegmentFile};
 use crate::file_system::{AtomicFile, allow_missing};
 use crate::layout::Layout;
@@ -121,7 +122,6 @@ fn resolve_staged_file(layout: &Layout, staged_path: &Path) -> io::Result<()> {
     let [blocks_path, share_path] =
         SegmentFile::REQUIRED.map(|file| staged_path.with_extension(file.get_extension()));
     if file_system.has_entry(&share_path)? && !file_system.has_entry(&blocks_path)? {
-        wulan_types::mark_coverage("staged_file_completes_its_pair", true);
         return file_system.rename_file(staged_path, &blocks_path);
     }
     file_system.remove_file(staged_path)
@@ -161,6 +161,34 @@ pub(super) fn list_file_pairs(layout: &Layout, is_recovering: bool) -> io::Resul
         allow_missing(layout.file_system.sync_directory(&segments_directory))?;
     }
     Ok(paths.iter().filter_map(|path| FilePair::parse_path(layout, path)).collect())
+}
+
+/// Deletes the single files that a crash has left of pairs which were pruned, or sealed in segments.
+/// `pairs` has an element for each file. Returns the other pairs.
+pub(super) fn finish_deletions(
+    layout: &Layout,
+    mut pairs: Vec<FilePair>,
+    watermark: Height,
+) -> io::Result<Vec<FilePair>> {
+    pairs.sort_unstable();
+    let mut unneeded_heights = HeightSet::from([0..=watermark.saturating_sub(1)]);
+    let mut remaining_pairs = Vec::new();
+    // Segments come first.
+    for files in pairs.chunk_by(PartialEq::eq) {
+        let (pair, is_complete) = (files[0], files.len() == SegmentFile::REQUIRED.len());
+        let is_unneeded = match pair.is_fragment {
+            true => unneeded_heights.gaps(&pair.get_heights()).next().is_none(),
+            false => pair.last_height < watermark,
+        };
+        if !is_complete && is_unneeded {
+            pair.delete_files(layout)?;
+            continue;
+        } else if is_complete && !pair.is_fragment {
+            unneeded_heights.insert(pair.get_heights());
+        }
+        remaining_pairs.push(pair);
+    }
+    Ok(remaining_pairs)
 }
 
 /// Deletes the leading directories of segments that are empty.

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use wulan_types::{Digest, Height, ReplicaId};
 
 use super::catalog::{Catalog, HistoryGaps, Source, count_heights, subtract_heights};
-use super::files::{FilePair, list_file_pairs};
+use super::files::{FilePair, finish_deletions, list_file_pairs};
 use super::frame_cache::FrameQueue;
 use super::legacy::{AttachedLegacyHistory, LegacyHistory};
 use super::logged_block::CertifiedHeight;
@@ -89,7 +89,10 @@ impl History {
 
     /// Adds the files that are not known yet. Returns whether anything has changed.
     pub fn load_files(&self, manifest: &Manifest) -> io::Result<bool> {
-        let pairs = list_file_pairs(&self.layout, self.is_writable)?;
+        let mut pairs = list_file_pairs(&self.layout, self.is_writable)?;
+        if self.is_writable {
+            pairs = finish_deletions(&self.layout, pairs, manifest.watermark)?;
+        }
         let mut catalog = self.catalog.lock();
         let previous = (catalog.watermark, catalog.files.len());
         catalog.watermark = catalog.watermark.max(manifest.watermark);
