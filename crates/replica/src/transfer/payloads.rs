@@ -6,7 +6,9 @@ use wulan_types::{Height, Micros, Payload, ReplicaId, ReplicaSet, SECOND};
 
 use super::MAX_PAYLOAD_COUNT;
 use super::missing_payload::{FetchedPayload, MissingPayload, Progress};
-use super::requests::{charge_background_rate, choose_peer, send_request};
+use super::requests::{
+    charge_background_rate, choose_peer, select_unresponsive_peers, send_request,
+};
 use super::tags::{FetchKind, FetchTag};
 use crate::context::Context;
 use crate::{TransferRequest, TransferResponse};
@@ -41,6 +43,14 @@ pub(crate) struct FinishedFetch<T> {
     pub has_timed_out: bool,
 }
 
+/// The peers that a fetch may ask.
+#[derive(Clone, Copy, Default)]
+struct Sources {
+    live_peers: ReplicaSet,
+    /// They are asked last, even as owners. Otherwise each fetch would wait for them again.
+    unresponsive_peers: ReplicaSet,
+}
+
 struct Item {
     missing: MissingPayload,
     asked_peers: ReplicaSet,
@@ -54,9 +64,12 @@ impl Item {
         self.asked_peers.get_count() - self.failure_count - self.missing.count_received_shards()
     }
 
-    /// Returns those of `peers` that may be asked now. Each failure allows one more request at a
+    /// Returns those of `sources` that may be asked now. Each failure allows one more request at a
     /// time, so a single copy is found in a few round trips.
-    fn list_candidates(&self, peers: ReplicaSet, waits_for_owners: bool) -> ReplicaSet {
+    fn list_candidates(&self, sources: Sources, waits_for_owners: bool) -> ReplicaSet {
+        let responsive = sources.live_peers.subtract(sources.unresponsive_peers);
+        let has_responsive = responsive.subtract(self.asked_peers).get_count() > 0;
+        let peers = if has_responsive { responsive } else { sources.live_peers };
         let (missing, unasked) = (&self.missing, peers.subtract(self.asked_peers));
         let holders = unasked.intersect(missing.holders);
         let prefers_holders = if missing.is_coded() {
@@ -93,8 +106,8 @@ struct Fetch<T> {
 }
 
 impl<T> Fetch<T> {
-    fn get_sources(&self, live_peers: ReplicaSet) -> ReplicaSet {
-        if self.stalled_us >= STALL_TIMEOUT { ReplicaSet::default() } else { live_peers }
+    fn get_sources(&self, all_sources: Sources) -> Sources {
+        if self.stalled_us >= STALL_TIMEOUT { Sources::default() } else { all_sources }
     }
 
     /// Owners that deliver the guaranteed rate keep their deadline away, however high the spare rate is.
@@ -108,8 +121,8 @@ impl<T> Fetch<T> {
         *deadline = limit.clamp(*deadline, *deadline + byte_count as u64 * SECOND / rate.max(1));
     }
 
-    fn is_exhausted(&self, live_peers: ReplicaSet) -> bool {
-        let sources = self.get_sources(live_peers);
+    fn is_exhausted(&self, all_sources: Sources) -> bool {
+        let sources = self.get_sources(all_sources);
         self.items.values().all(|item| {
             item.count_in_flight() == 0
                 && item.list_candidates(sources, self.owner_deadline.is_some()).get_count() == 0
@@ -191,6 +204,8 @@ impl<T> PayloadFetcher<T> {
         }
         let live_peers =
             context.keyring.get_peers().filter(|&id| context.is_peer_live(id)).collect();
+        let unresponsive_peers = select_unresponsive_peers(context, KIND);
+        let all_sources = Sources { live_peers, unresponsive_peers };
         let mut order: Vec<_> = self
             .fetches
             .iter()
@@ -198,12 +213,12 @@ impl<T> PayloadFetcher<T> {
             .collect();
         order.sort_unstable();
         for (.., fetch_id) in order {
-            while self.send_request(context, fetch_id, live_peers).is_some() {}
+            while self.send_request(context, fetch_id, all_sources).is_some() {}
         }
         let now = context.now;
         let ended = self
             .fetches
-            .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(live_peers));
+            .extract_if(.., |_, fetch| now >= fetch.deadline || fetch.is_exhausted(all_sources));
         let peers: ReplicaSet = context.keyring.get_peers().collect();
         let finish_fetch = |(_, fetch): (u64, Fetch<T>)| {
             let mut failures = BTreeMap::<_, ReplicaSet>::new();
@@ -225,14 +240,14 @@ impl<T> PayloadFetcher<T> {
         &mut self,
         context: &mut Context,
         fetch_id: u64,
-        live_peers: ReplicaSet,
+        all_sources: Sources,
     ) -> Option<()> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
         if !context.fetches.has_background_credit(context.now, KIND) {
             return None;
         }
         let (sources, waits_for_owners) =
-            (fetch.get_sources(live_peers), fetch.owner_deadline.is_some());
+            (fetch.get_sources(all_sources), fetch.owner_deadline.is_some());
         let candidates = fetch
             .items
             .values()

@@ -79,6 +79,26 @@ fn peer_that_never_answers_does_not_hold_back_a_fetched_payload() {
 }
 
 #[test]
+fn later_fetch_does_not_wait_for_an_owner_that_has_left_a_request_unanswered() {
+    let (mut context, mut fetcher) = (create_context(), PayloadFetcher::default());
+    let share = create_coded_batch(&TestCluster::new(10), OWNER).create_share(0).unwrap();
+    let asked_peers = [0, 10 * SECOND].map(|now| {
+        context.now = now;
+        (1..10).for_each(|peer| context.peers.get_peer_mut(peer).heard_at = now);
+        context.fetches.take_expired(now);
+        let missing = vec![MissingPayload::for_batch(1, &share)];
+        fetcher.start_fetch(now, (), FetchPolicy::Background, missing);
+        fetcher.advance_fetches(&mut context);
+        Vec::from_iter(context.actions.drain(..).filter_map(|action| match action {
+            Action::Send { to: Recipients::One(peer), .. } => Some(peer),
+            _ => None,
+        }))
+    });
+    assert_eq!(asked_peers[0], [OWNER]);
+    assert!(asked_peers[1].len() >= 4 && !asked_peers[1].contains(&OWNER), "{asked_peers:?}");
+}
+
+#[test]
 fn retries_of_a_stalled_fetch_reach_its_last_payload() {
     assert!(fetch_only_available_share(300, |_| 900 * MILLISECOND).is_some());
 }

@@ -55,7 +55,7 @@ pub(crate) fn rank_peer(context: &Context, peer: ReplicaId) -> (bool, u32) {
 
 /// Returns the peers that have not answered a request of `kind` which timed out. `reliability` does
 /// not show them, since the lanes' fetcher also lowers it for a peer that has evicted a batch.
-fn select_unresponsive_peers(context: &Context, kind: FetchKind) -> ReplicaSet {
+pub(super) fn select_unresponsive_peers(context: &Context, kind: FetchKind) -> ReplicaSet {
     let requests = context.fetches.timed_out.values();
     requests.filter(|own| own.tag.get_kind() == Some(kind)).map(|own| own.peer).collect()
 }
