@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use wulan_replica::{ConnectionId, Reader};
+use parking_lot::Mutex;
+use wulan_replica::{ConnectionId, PortMonitor, Reader};
 use wulan_types::{CertifiedBlock, Digest, Height, ServerMessage};
 
 /// A receipt without its certificate, in a block of a few thousand entries.
@@ -44,6 +45,13 @@ impl Delivery {
 
     pub(super) fn is_final_reply(&self) -> bool {
         !matches!(self, Self::Message(message) if !message.is_final_reply())
+    }
+
+    /// Tells `monitor` that the request no longer waits.
+    pub(super) fn record_reply(&self, monitor: &Mutex<PortMonitor>) {
+        if let Some(digest) = self.get_digest().filter(|_| self.is_final_reply()) {
+            monitor.lock().record_reply(&digest);
+        }
     }
 
     /// Returns the digest of the message that it concerns.

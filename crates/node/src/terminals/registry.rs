@@ -236,7 +236,7 @@ impl SessionRegistry {
 
     /// Counts `message` as `packet_count` packets, queues the notices that are due, and submits it
     /// unless it is a declined hedge.
-    pub(super) fn receive_message(
+    pub(crate) fn receive_message(
         &self,
         session: &Arc<Session>,
         message: ClientMessage,
@@ -306,9 +306,12 @@ impl SessionRegistry {
         let now = self.clock.get_time().max(1);
         let table = &mut *self.table.lock();
         for (id, delivery) in deliveries {
-            let Some(session) = table.find_session(id) else { continue };
-            let is_refusal = matches!(delivery, Delivery::Message(ServerMessage::Refusal { .. }));
-            let is_first_answer = !is_refusal && session.served_at.swap(now, Relaxed) == 0;
+            let Some(session) = table.find_session(id) else {
+                delivery.record_reply(&self.monitor);
+                continue;
+            };
+            let is_first_answer =
+                session.proves_enrolment(&delivery) && session.served_at.swap(now, Relaxed) == 0;
             session.push_delivery(delivery);
             if is_first_answer {
                 table.handle_authenticated(now, id);

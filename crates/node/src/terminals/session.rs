@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use wulan_replica::{ConnectionId, PortMonitor, Reader};
-use wulan_types::{Digest, Micros, Refusal, ServerMessage};
+use wulan_types::{Digest, Micros, QueryAnswer, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
 use super::delivery::Delivery;
@@ -43,8 +43,8 @@ struct Outbox {
 
 pub(crate) struct Session {
     pub id: ConnectionId,
-    /// The driver's time of the latest receipt or answer, or zero before the first. Only an
-    /// enrolled key gets either.
+    /// The driver's time of the latest reply that [proves an enrolled key](Self::proves_enrolment),
+    /// or zero before the first.
     pub served_at: AtomicU64,
     /// The same for the latest read or write on the connection.
     pub(super) stream_used_at: AtomicU64,
@@ -157,11 +157,7 @@ impl Session {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
         }
-        if let Some(digest) = delivery.get_digest()
-            && delivery.is_final_reply()
-        {
-            self.monitor.lock().record_reply(&digest);
-        }
+        delivery.record_reply(&self.monitor);
         let unsent = match self.datagram_path.get() {
             Some(path) => path.queue_delivery(delivery),
             None => Some(delivery),
@@ -173,6 +169,18 @@ impl Session {
 
     pub(super) fn set_reader(&self, reader: Reader) {
         self.outbox.lock().reader = Some(reader);
+    }
+
+    /// Returns whether only an enrolled key gets `delivery`. A replaced admin key gets answers too,
+    /// but the core assigns no reader for it.
+    pub(super) fn proves_enrolment(&self, delivery: &Delivery) -> bool {
+        match delivery {
+            Delivery::Message(ServerMessage::Refusal { .. }) => false,
+            Delivery::Message(ServerMessage::Answer {
+                answer: QueryAnswer::KeyChanges(_), ..
+            }) => self.outbox.lock().reader.is_some(),
+            _ => true,
+        }
     }
 
     /// Charges a further `delivery` of `byte_count` to the budget. Returns false for an answer that

@@ -1,6 +1,7 @@
 //! The client port, over TLS on loopback.
 
 mod memory;
+mod strangers;
 
 use std::net::{Ipv4Addr, SocketAddr};
 
