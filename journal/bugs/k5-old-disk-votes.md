@@ -39,10 +39,10 @@ replica beside a silent peer has three choices.
 
 An incarnation that keeps the acks would be a further choice. It needs a new control record and a change of the model, and was not built.
 
-**A sole witness that restarts** before it answers forgets the retained statements. It logs the batches that it acks and quotes the latest, but not the votes that it
-receives. Logging those would close this, at a write for every vote of every member, and was not built.
-Logging only the retained statements is cheaper and incomplete: a witness that loses power together with the old disk has retained nothing yet. So a vote would have to be
-synced before it is counted, in a new record that outlives pruning. The gap needs a disk of which no peer can prove a lost batch or header signature.
+**A witness that restarts** forgot the votes that it had received, since it logs only the batches that it acks. A model that tested known issues showed that on real processes:
+an old disk lacked its votes for a settled payment, and was `healthy` without a rejoin. A witness now writes the retained and the latest votes to the file `votes` when a member's vote
+has gone 100 to 200 ms without a later batch, and quotes them after its restart. Running lanes therefore cause no write. The cost is two syncs a write, at most once a second after a burst of four.
+A witness that loses power before that write still forgets. Closing this would need a sync of every vote before it is counted.
 
 A rejoin at every start was rejected, because nobody could order it after a common power loss.
 
@@ -76,4 +76,4 @@ workload seeds). The test's bound had been raised to 1 s with this fix. The orig
 `replica_that_the_quorum_does_not_need_votes_only_in_new_epochs` fail with the first fix alone.
 `new_votes_of_an_old_disk_do_not_replace_the_proof` and `new_batches_of_an_old_disk_do_not_replace_the_proof` fail without retention.
 On four real processes, a truncated disk whose witness first got its new batches from the others did not rejoin within 15 s. Now it does, and an intact one does not.
-`old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` and `lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted` are expected to fail.
+`old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail. `lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted` was too, before the file of votes.

@@ -97,6 +97,11 @@ impl Executor {
         self.get_completed_state().slot + self.tentative_blocks.len() as Slot + 1
     }
 
+    /// Returns the height of the last block, committed or not.
+    pub fn get_tentative_height(&self) -> wulan_types::Height {
+        self.get_completed_state().height + self.tentative_blocks.len() as u64
+    }
+
     /// Returns the executed tips after all tentative blocks.
     pub fn get_tentative_tips(&self) -> Vec<Tip> {
         self.tentative_blocks.back().map_or_else(

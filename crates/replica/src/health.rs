@@ -11,7 +11,7 @@ use crate::chain::ChainState;
 use crate::context::Context;
 use crate::idle::IdleDetector;
 use crate::ledger_time::MAX_CLOCK_STEP;
-use crate::path_probe::{has_lost_probes, is_unresponsive};
+use crate::path_probe::{cover_broken_links, has_lost_probes, is_unresponsive};
 use crate::{MemberHealth, Problem, Progress, ReplicaState};
 
 /// Blocks, and every lane, normally advance ten times a second.
@@ -185,7 +185,13 @@ impl HealthMonitor {
         clock_offsets: &[Option<i64>],
     ) -> Vec<MemberHealth> {
         let assess_member = |(id, &offset)| self.assess_member(inputs, now, id, offset);
-        (0..).zip(clock_offsets).map(assess_member).collect()
+        let mut health = Vec::from_iter((0..).zip(clock_offsets).map(assess_member));
+        let members = ReplicaSet::from_iter(inputs.context.get_committee().get_ids());
+        let working_members = members.subtract(list_faulty_members(&health));
+        for id in cover_broken_links(inputs.context, working_members).list_members() {
+            health[usize::from(id)] = MemberHealth::LinkBroken;
+        }
+        health
     }
 
     fn assess_member(

@@ -50,6 +50,7 @@ pub(crate) enum Task {
     /// With the executed height.
     ReadReferences(Height, ReferenceReads),
     WriteCheckpoint(Box<BalanceCheckpoint>),
+    WriteVotes(Vec<u8>),
     WriteSnapshot(Box<SnapshotDraft>),
     CommitSnapshot(Arc<SnapshotCertificate>),
     StoreChunk {
@@ -74,6 +75,7 @@ pub(crate) enum TaskResult {
     Read(ReadUsage, ReadOutcome),
     Served { peer: NodeId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
+    VotesWritten,
     ReferencesPrefetched(Vec<(wulan_types::BatchId, PrefetchedBatch)>, ReferenceExtents),
     ReferencesRead(Height, Option<ReferenceExtents>),
     SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
@@ -146,6 +148,10 @@ impl Job {
             Task::WriteCheckpoint(checkpoint) => {
                 store.write_checkpoint(checkpoint.height, &mut checkpoint.iterate_pages());
                 TaskResult::CheckpointWritten
+            }
+            Task::WriteVotes(bytes) => {
+                store.write_votes(&bytes);
+                TaskResult::VotesWritten
             }
             Task::PrefetchReferences(prefetch, batches) => {
                 let requests = batches.iter().map(|batch| &batch.requests[..]);

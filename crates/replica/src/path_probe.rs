@@ -1,12 +1,15 @@
-//! Finds paths that drop large packets while the cluster is idle, when no batch would.
+//! Finds broken paths between other members, and those that drop large packets in an idle cluster.
 
 use wulan_types::{IntervalLimit, Micros, Recipients, ReplicaId, ReplicaSet, SECOND, Threshold};
 
 use crate::PeerMessage;
 use crate::context::Context;
+use crate::peers::Peer;
 
 const PROBE_INTERVAL: Micros = 10 * SECOND;
 const PROBE_TIMEOUT: Micros = 35 * SECOND;
+/// Exceeds `MAX_SILENCE`, so that a member that has failed is first seen as silent everywhere.
+const BROKEN_LINK_SILENCE: Micros = 4 * SECOND;
 /// Fills a packet of the size that every path must carry.
 const PROBE_BYTES: usize = 1_200;
 
@@ -27,22 +30,62 @@ impl PathProber {
     }
 }
 
-/// Returns the peers whose short messages arrive here, but whose probes do not.
+/// Returns the peers whose probes do not arrive here. That includes the silent ones, unless they are
+/// more than f: then this replica has stalled, which its peers must not take for a loss of probes.
 pub(crate) fn list_unprobed_peers(context: &Context) -> ReplicaSet {
-    let mut peers = context.peers.select_peers(|peer| context.now > peer.probed_at + PROBE_TIMEOUT);
-    peers.remove(context.keyring.own_id);
-    peers
+    let others = ReplicaSet::from_iter(context.keyring.get_peers());
+    let select_peers = |is_lost: &dyn Fn(&Peer) -> bool| {
+        others.subtract(context.peers.select_peers(|peer| !is_lost(peer)))
+    };
+    let peers = select_peers(&|peer| context.now > peer.probed_at + PROBE_TIMEOUT);
+    let all_peers =
+        peers.unite(select_peers(&|peer| context.now > peer.heard_at + BROKEN_LINK_SILENCE));
+    if all_peers.get_count() <= context.get_committee().get_fault_bound() {
+        all_peers
+    } else {
+        peers
+    }
+}
+
+/// Returns the peers whose probes `member` does not get. The claim of a silent member is outdated.
+fn get_claim(context: &Context, member: ReplicaId) -> ReplicaSet {
+    if member == context.keyring.own_id {
+        list_unprobed_peers(context)
+    } else if is_unresponsive(context, context.now, member) {
+        ReplicaSet::default()
+    } else {
+        context.peers.get_peer(member).progress.unprobed_peers
+    }
 }
 
 /// Returns whether more than f members lose the probes of `id`, or it loses those of more than f.
 pub(crate) fn has_lost_probes(context: &Context, id: ReplicaId) -> bool {
-    let get_claim = |member| match member == context.keyring.own_id {
-        true => list_unprobed_peers(context),
-        false => context.peers.get_peer(member).progress.unprobed_peers,
-    };
     let committee = context.get_committee();
-    let receivers = committee.get_ids().filter(|&member| get_claim(member).contains(id));
-    receivers.count().max(get_claim(id).get_count()) >= committee.get_threshold(Threshold::Timeout)
+    let receivers = committee.get_ids().filter(|&member| get_claim(context, member).contains(id));
+    receivers.count().max(get_claim(context, id).get_count())
+        >= committee.get_threshold(Threshold::Timeout)
+}
+
+/// Returns members without which the other `members` all hear each other. It takes the one with the
+/// most broken links first, so a liar's claims cost only one member.
+pub(crate) fn cover_broken_links(context: &Context, members: ReplicaSet) -> ReplicaSet {
+    let mut links = Vec::new();
+    for member in members.list_members() {
+        let peers = get_claim(context, member).list_members();
+        let peers = peers.filter(|&peer| peer != member && members.contains(peer));
+        links.extend(peers.map(|peer| [member.min(peer), member.max(peer)]));
+    }
+    links.sort_unstable();
+    links.dedup();
+    let mut cover = ReplicaSet::default();
+    while !links.is_empty()
+        && let Some(member) = (members.list_members())
+            .max_by_key(|member| links.iter().filter(|link| link.contains(member)).count())
+    {
+        cover.insert(member);
+        links.retain(|link| !link.contains(&member));
+    }
+    cover
 }
 
 /// A live peer sends every 50 ms, and an idle one every 600 ms.

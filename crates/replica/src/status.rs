@@ -144,6 +144,7 @@ pub struct ReplicaStatus {
     /// Speculative blocks undone since this start.
     pub rollback_count: u64,
     pub pending_request_count: usize,
+    pub plaintext: Option<crate::PlaintextReport>,
     pub members: Vec<MemberStatus>,
 }
 
@@ -168,6 +169,8 @@ pub enum MemberHealth {
     Lagging,
     /// It lacks a block or its share above the watermark.
     MissingHistory,
+    /// It and another member, which is otherwise healthy, cannot hear each other.
+    LinkBroken,
     /// It has new keys or has rejoined, but some member has yet to reach its first epoch since.
     RepairPending,
 }

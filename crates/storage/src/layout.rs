@@ -70,6 +70,10 @@ impl Layout {
         self.root.join("checkpoints")
     }
 
+    pub fn get_votes_path(&self) -> PathBuf {
+        self.root.join("votes")
+    }
+
     pub fn get_log_subdirectory(&self, file: LogFileId) -> PathBuf {
         self.get_log_directory().join(format!("{:08}", file / LOG_DIRECTORY_SIZE))
     }

@@ -30,7 +30,7 @@ pub use snapshots::{
 };
 pub use statistics::{HistoryHealth, StorageStatistics};
 pub use storage::Storage;
-pub use store::Store;
+pub use store::{Store, VoteStore};
 
 /// The earliest version of the disk format that this crate reads and writes.
 pub const BASE_FORMAT_VERSION: u32 = 5;

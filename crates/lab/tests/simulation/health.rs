@@ -54,6 +54,24 @@ fn cluster_without_faults_is_ready_with_its_whole_margin() {
     }
 }
 
+/// Members 1, 2 and 3 would be no working quorum.
+#[test]
+fn broken_link_between_two_other_members_uses_up_the_margin() {
+    for is_one_way in [false, true] {
+        let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 8 * SECOND);
+        for (source, target) in [(1, 2), (2, 1)].into_iter().skip(is_one_way.into()) {
+            add_disruption(
+                &mut plan,
+                SECOND..8 * SECOND,
+                create_partition(&[source], &[target], Traffic::All),
+            );
+        }
+        let statuses = collect_statuses(&plan, |_| {});
+        check_status(&statuses[0], None, 0, [Healthy, Healthy, LinkBroken, Healthy]);
+        assert!(statuses.iter().all(|status| status.fault_margin == 0), "{statuses:?}");
+    }
+}
+
 /// With another member stopped, it would be the median, and new requests would be refused.
 #[test]
 fn clock_that_is_two_seconds_slow_uses_up_the_margin() {

@@ -325,9 +325,7 @@ fn lost_vote_causes_a_rejoin_after_a_peer_without_the_proof_has_restarted() {
     assert!(is_lost_vote_detected_after_restart(1));
 }
 
-/// Known issue. A replica does not log the votes that it receives.
 #[test]
-#[should_panic(expected = "replica 3 requested no rejoin")]
 fn lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted() {
     assert!(is_lost_vote_detected_after_restart(2), "replica 3 requested no rejoin");
 }

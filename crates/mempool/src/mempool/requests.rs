@@ -8,6 +8,7 @@ use wulan_types::{
 };
 
 use super::Mempool;
+use crate::routing::QueueId;
 use crate::routing::has_valid_size;
 use crate::{AdmissionState, LaneStatus, Message, Output};
 
@@ -49,6 +50,21 @@ impl Mempool {
         bank: BankId,
         request: Request,
     ) -> Result<(), Refusal> {
+        self.queue_request(now, QueueId { bank, is_administration: false }, request)
+    }
+
+    /// Does the same for an administrative request of the admin key of `bank`.
+    pub fn submit_administration(
+        &mut self,
+        now: Micros,
+        bank: BankId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        self.queue_request(now, QueueId { bank, is_administration: true }, request)
+    }
+
+    fn queue_request(&mut self, now: Micros, id: QueueId, request: Request) -> Result<(), Refusal> {
+        let bank = id.bank;
         self.context.set_time(now);
         if !self.producer.is_producing() {
             return Err(Refusal::NotReady);
@@ -61,7 +77,7 @@ impl Mempool {
                 .then_some(())
                 .ok_or(Refusal::Busy);
         }
-        self.router.submit_request(&self.context, bank, request)
+        self.router.submit_request(&self.context, id, request)
     }
 
     /// Returns what the driver must refuse, and the digests of the submitted requests that have

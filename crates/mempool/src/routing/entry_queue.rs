@@ -52,6 +52,19 @@ impl AdmissionState {
     }
 }
 
+/// A bank's administration has a queue of its own, which no flood of its terminals delays.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct QueueId {
+    pub bank: BankId,
+    pub is_administration: bool,
+}
+
+impl QueueId {
+    fn get_index(self) -> usize {
+        2 * usize::from(self.bank) + usize::from(self.is_administration)
+    }
+}
+
 struct QueuedRequest {
     request: Request,
     arrived_at: Micros,
@@ -82,9 +95,10 @@ impl BankQueue {
 }
 
 pub struct EntryQueue {
+    /// By [`QueueId::get_index`].
     banks: Vec<BankQueue>,
-    /// The banks that have requests, in the order in which they are served.
-    schedule: VecDeque<BankId>,
+    /// The queues that have requests, in the order in which they are served.
+    schedule: VecDeque<QueueId>,
     /// How many requests of the first scheduled bank have been served in this round.
     served_count: usize,
     /// The queued requests that have not executed through another replica meanwhile.
@@ -98,7 +112,7 @@ pub struct EntryQueue {
 impl EntryQueue {
     pub fn new(bank_count: usize) -> Self {
         Self {
-            banks: (0..bank_count).map(|_| BankQueue::default()).collect(),
+            banks: (0..2 * bank_count).map(|_| BankQueue::default()).collect(),
             schedule: VecDeque::new(),
             served_count: 0,
             unexecuted: HashSet::default(),
@@ -113,13 +127,13 @@ impl EntryQueue {
     }
 
     pub fn get_request_count(&self) -> usize {
-        self.schedule.iter().map(|&bank| self.banks[usize::from(bank)].requests.len()).sum()
+        self.schedule.iter().map(|id| self.banks[id.get_index()].requests.len()).sum()
     }
 
     /// Returns the longest wait among the banks that are not overloaded.
     pub fn get_delay_ms(&self, context: &Context) -> u16 {
         let time = context.progress.get_time();
-        let queues = self.schedule.iter().map(|&bank| &self.banks[usize::from(bank)]);
+        let queues = self.schedule.iter().map(|id| &self.banks[id.get_index()]);
         let ages = (queues.filter(|queue| time >= queue.overloaded_until))
             .map(|queue| queue.get_oldest_age(time));
         u16::try_from(ages.max().unwrap_or(0) / MILLISECOND).unwrap_or(u16::MAX)
@@ -133,17 +147,18 @@ impl EntryQueue {
     pub fn push_request(
         &mut self,
         context: &Context,
-        bank: BankId,
+        id: QueueId,
         request: Request,
     ) -> Result<(), Refusal> {
         // Banks without a replica follow those of the committee.
-        self.banks.resize_with(self.banks.len().max(usize::from(bank) + 1), BankQueue::default);
-        if self.is_full(context, &self.banks[usize::from(bank)]) {
+        self.banks
+            .resize_with(self.banks.len().max(2 * (usize::from(id.bank) + 1)), BankQueue::default);
+        if self.is_full(context, &self.banks[id.get_index()]) {
             return Err(Refusal::Busy);
         }
-        let queue = &mut self.banks[usize::from(bank)];
+        let queue = &mut self.banks[id.get_index()];
         if queue.requests.is_empty() {
-            self.schedule.push_back(bank);
+            self.schedule.push_back(id);
         }
         queue.memory_bytes += compute_request_memory(&request);
         self.memory_bytes += compute_request_memory(&request);
@@ -169,7 +184,7 @@ impl EntryQueue {
     /// Returns the next request that still needs a lane, and its bank.
     pub fn pop_request(&mut self, context: &Context) -> Option<(BankId, Request)> {
         loop {
-            let bank = *self.schedule.front()?;
+            let bank = self.schedule.front()?.bank;
             let request = self.pop_scheduled(context)?;
             if self.unexecuted.remove(&compute_fingerprint(&request)) {
                 return Some((bank, request));
@@ -181,9 +196,10 @@ impl EntryQueue {
     /// A bank whose terminals have spread over all replicas then gets one lane's worth too.
     /// Another n go to the longest queues that are not overloaded, so that a backlog delays all alike.
     fn pop_scheduled(&mut self, context: &Context) -> Option<Request> {
-        let bank = *self.schedule.front()?;
-        let (queue, bank_count) = (&self.banks[usize::from(bank)], self.banks.len());
-        let mut quantum = if bank == context.keyring.get_own_bank() { bank_count } else { 1 };
+        let id = *self.schedule.front()?;
+        let (queue, bank_count) = (&self.banks[id.get_index()], self.banks.len() / 2);
+        let is_own = id.bank == context.keyring.get_own_bank();
+        let mut quantum = if is_own { bank_count } else { 1 };
         if context.progress.get_time() >= queue.overloaded_until {
             quantum += bank_count * queue.memory_bytes / self.memory_bytes;
         }
@@ -192,21 +208,21 @@ impl EntryQueue {
             self.served_count = 0;
             self.schedule.rotate_left(1);
         }
-        let request = self.remove_oldest(bank)?;
+        let request = self.remove_oldest(id)?;
         let memory_bytes = compute_request_memory(&request) as u64;
-        self.banks[usize::from(bank)].dequeued_memory.add_amount(context.now, memory_bytes);
+        self.banks[id.get_index()].dequeued_memory.add_amount(context.now, memory_bytes);
         Some(request)
     }
 
-    fn remove_oldest(&mut self, bank: BankId) -> Option<Request> {
-        let queue = &mut self.banks[usize::from(bank)];
+    fn remove_oldest(&mut self, id: QueueId) -> Option<Request> {
+        let queue = &mut self.banks[id.get_index()];
         let QueuedRequest { request, cost, .. } = queue.requests.pop_front()?;
         queue.cost -= cost;
         self.cost -= cost;
         queue.memory_bytes -= compute_request_memory(&request);
         self.memory_bytes -= compute_request_memory(&request);
         if queue.requests.is_empty() {
-            self.schedule.retain(|&scheduled| scheduled != bank);
+            self.schedule.retain(|&scheduled| scheduled != id);
         }
         Some(request)
     }
@@ -231,22 +247,17 @@ impl EntryQueue {
         let delay_percent = if has_outage { OUTAGE_DELAY_PERCENT } else { 100 };
         let max_delay = context.config.max_queueing_delay_us.saturating_mul(delay_percent) / 100;
         let (mut refused_banks, mut expired) = (ReplicaSet::default(), Vec::new());
-        for bank in self
-            .schedule
-            .iter()
-            .map(|bank| bank.0)
-            .collect::<ReplicaSet>()
-            .list_members()
-            .map(BankId)
-        {
-            let index = usize::from(bank);
+        let mut ids = Vec::from(self.schedule.clone());
+        ids.sort_unstable();
+        for id in ids {
+            let index = id.get_index();
             while let Some(oldest) = self.banks[index].requests.front() {
                 if self.cost > min_cost && time - oldest.arrived_at > max_delay {
                     self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
                 } else if !oldest.was_valid || oldest.request.id.created_at >= min_created_at {
                     break;
                 }
-                if let Some(request) = self.remove_oldest(bank)
+                if let Some(request) = self.remove_oldest(id)
                     && self.unexecuted.remove(&compute_fingerprint(&request))
                 {
                     expired.push(request.digest);
@@ -259,11 +270,13 @@ impl EntryQueue {
                     && queue.get_oldest_age(time).min(context.progress.get_time_since_stall())
                         > PREDICTION_DELAY
                     && queue.is_longer_than(context.now, max_delay));
-            if is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY) {
+            let is_refusing =
+                is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY);
+            if is_refusing {
                 queue.overloaded_until = time + OVERLOAD_TIMEOUT;
-                refused_banks.insert(bank.0);
-            } else if self.is_full(context, &self.banks[index]) {
-                refused_banks.insert(bank.0);
+            }
+            if !id.is_administration && (is_refusing || self.is_full(context, &self.banks[index])) {
+                refused_banks.insert(id.bank.0);
             }
         }
         (refused_banks, expired)

@@ -8,12 +8,13 @@ mod share;
 mod window;
 
 use wulan_types::{
-    BankId, Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal, ReplicaId,
-    ReplicaSet, Request, SECOND, Threshold, Tip,
+    Digest, EpochConfiguration, Leadership, MILLISECOND, Micros, Refusal, ReplicaId, ReplicaSet,
+    Request, SECOND, Threshold, Tip,
 };
 
 pub use self::entry_queue::AdmissionState;
 use self::entry_queue::EntryQueue;
+pub(crate) use self::entry_queue::QueueId;
 use self::forwarder::Forwarder;
 pub use self::forwarder::has_valid_size;
 use self::grants::ForwardGrants;
@@ -86,10 +87,10 @@ impl Router {
     pub fn submit_request(
         &mut self,
         context: &Context,
-        bank: BankId,
+        queue_id: QueueId,
         request: Request,
     ) -> Result<(), Refusal> {
-        self.entry_queue.push_request(context, bank, request)
+        self.entry_queue.push_request(context, queue_id, request)
     }
 
     pub fn update_admission(

@@ -11,7 +11,9 @@ use wulan_types::{Digest, Genesis, Height, Micros, NodeId, ReplicaId, SECOND, ge
 
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
 use super::summary::describe_health;
-use super::warnings::{WARNING_SAMPLE_COUNT, Warning, list_warnings, measure_uplink_queue};
+use super::warnings::{
+    WARNING_SAMPLE_COUNT, Warning, describe_plaintext, list_warnings, measure_uplink_queue,
+};
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::{Clock, get_unix_time};
@@ -119,7 +121,10 @@ impl StatusSource {
             warnings: list_warnings(
                 &self.activity.list_samples(WARNING_SAMPLE_COUNT),
                 measure_uplink_queue(&egress, &links, &replica.members),
-            ),
+            )
+            .into_iter()
+            .chain(replica.plaintext.map(describe_plaintext))
+            .collect(),
             member_notes: Vec::new(),
             is_isolated,
             is_stall_start_unknown: !has_last_block && !has_been_ready,

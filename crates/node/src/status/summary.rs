@@ -91,6 +91,7 @@ pub(super) fn describe_member(status: &NodeStatus, index: usize) -> Option<Strin
         (_, MemberHealth::BatchesLost) if !status.warnings.contains_key(&Warning::UplinkFull) => {
             " (the path may drop large packets)"
         }
+        (_, MemberHealth::LinkBroken) => " (its status names the member that it cannot reach)",
         _ => "",
     };
     Some(notes.label.clone() + cause)

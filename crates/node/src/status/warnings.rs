@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use wulan_network::{EgressStatistics, LinkStatistics};
-use wulan_replica::MemberStatus;
+use wulan_replica::{MemberStatus, PlaintextReport};
 use wulan_types::{MILLISECOND, Micros};
 
 use crate::activity::{FULL_UPLINK_QUEUE_US, Sample};
@@ -16,7 +16,7 @@ const MAX_SILENCE: Micros = 300 * MILLISECOND;
 const HIGH_LATENCY: Micros = 1_000 * MILLISECOND;
 const SLOW_SYNC: Micros = 100 * MILLISECOND;
 
-/// What delays or refuses requests, although the replica may be ready.
+/// What delays, refuses or exposes requests, although the replica may be ready.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Warning {
@@ -24,6 +24,7 @@ pub enum Warning {
     UplinkFull,
     SlowDisk,
     HighLatency,
+    PlaintextOrdered,
 }
 
 /// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink.
@@ -41,6 +42,14 @@ pub(super) fn measure_uplink_queue(
     }));
     queues_us.sort_unstable();
     queues_us.get(queues_us.len() / 2).copied().unwrap_or(0)
+}
+
+pub(super) fn describe_plaintext(report: PlaintextReport) -> (Warning, String) {
+    let PlaintextReport { request_count, height, .. } = report;
+    let text = format!(
+        "requests were ordered in plaintext although encryption is required: {request_count}, the latest in block {height}"
+    );
+    (Warning::PlaintextOrdered, text)
 }
 
 /// A long `current_queue_us` counts at once, before members begin to look unhealthy.

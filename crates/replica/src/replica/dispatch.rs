@@ -17,7 +17,7 @@ use crate::ledger_time::MAX_CLOCK_STEP;
 use crate::path_probe::is_unresponsive;
 use crate::peers::PEER_DEMAND_INTERVAL;
 use crate::snapshot_chunks::LoadError;
-use crate::terminal_service::{ServiceInputs, ServiceLevel};
+use crate::terminal_service::{ServiceInputs, ServiceLevel, Speculation};
 use crate::transfer::MemorySources;
 use crate::{Action, ConnectionId, Event, PeerMessage, Replica, TransferRequest};
 
@@ -37,6 +37,10 @@ pub(super) fn create_service_inputs<'a>(
     ServiceInputs {
         ledger: &executor.ledger,
         committed_height: executor.state.height,
+        speculation: Speculation {
+            latest_height: executor.get_tentative_height(),
+            rollback_count: executor.rollback_count,
+        },
         certified_height,
         certified_at,
         service_level,
@@ -173,6 +177,7 @@ impl Replica {
     pub(super) fn serve_feeds(&mut self) {
         let service_level = self.get_service_level(self.context.now);
         let inputs = create_service_inputs(&self.executor, &self.certifier, service_level);
+        self.terminal_service.serve_speculative_plans(&mut self.context, &inputs);
         self.terminal_service.serve_resolutions(&mut self.context, &inputs);
         self.terminal_service.serve_feeds(
             &mut self.context,
@@ -377,6 +382,7 @@ impl Replica {
                 }
             }
             TaskResult::CheckpointWritten => {}
+            TaskResult::VotesWritten => self.witnessed_votes.finish_write(),
             TaskResult::ReferencesPrefetched(batches, extents) => {
                 self.prefetcher.finish_job();
                 self.executor.prefetched_batches.extend(batches);

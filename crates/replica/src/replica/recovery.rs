@@ -48,6 +48,7 @@ impl<'a> Recovery<'a> {
             Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
+        crate::witnessed_votes::restore_votes(&mut replica.context, &store.read_votes());
         match error {
             Some(LoadError::Unsupported(version)) => {
                 _ = replica.context.require_rules_version(version)

@@ -3,13 +3,28 @@
 use wulan_types::{Author, Digest, Recipients, ReplicaId};
 
 use crate::handshake::{HANDSHAKE_INTERVAL, MAX_RETAINED_STATEMENTS};
+use crate::message::LatestStatements;
 use crate::{HandshakeAnswer, PeerMessage, Replica};
 
 impl Replica {
+    fn get_latest_statements(&self, member: ReplicaId) -> LatestStatements {
+        (self.mempool.get_latest_header(member), self.epochs.get_latest_vote(member))
+    }
+
+    pub(super) fn store_witnessed_votes(&mut self) {
+        if !self.membership.is_starting() {
+            let own_id = self.context.keyring.own_id;
+            let get_statements =
+                |id| if id == own_id { (None, None) } else { self.get_latest_statements(id) };
+            let latest = self.context.get_committee().get_ids().map(get_statements).collect();
+            self.witnessed_votes.observe_statements(&mut self.context, latest);
+        }
+    }
+
     /// Keeps the latest statements of `member`, whose process may have ended. Its next one can sign
     /// before it has this replica's answer, and would replace the proof that its disk is old.
     pub(super) fn retain_statements(&mut self, member: ReplicaId) {
-        let latest = (self.mempool.get_latest_header(member), self.epochs.get_latest_vote(member));
+        let latest = self.get_latest_statements(member);
         let peer = self.context.peers.get_peer_mut(member);
         peer.retained_at = self.context.now;
         let retained = &mut peer.retained_statements;

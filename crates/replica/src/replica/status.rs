@@ -98,12 +98,16 @@ impl Replica {
         let mut fault_margin = self.health.compute_fault_margin(&inputs, &member_health);
         // A problem that is not this replica's own fault is the cluster's.
         if problem.is_some()
-            && member_health.get(usize::from(own_id)) == Some(&MemberHealth::Healthy)
+            && matches!(
+                member_health.get(usize::from(own_id)),
+                Some(MemberHealth::Healthy | MemberHealth::LinkBroken)
+            )
         {
             fault_margin = fault_margin.min(-1);
         }
-        let healthy_ids =
-            (0..).zip(&member_health).filter(|(_, own)| **own == MemberHealth::Healthy);
+        let healthy_ids = (0..)
+            .zip(&member_health)
+            .filter(|(_, own)| matches!(own, MemberHealth::Healthy | MemberHealth::LinkBroken));
         let scrub_age_s =
             healthy_ids.map(|(id, _)| inputs.get_claim(id).scrub_age_s).max().unwrap_or(0);
         let members = (0..).zip(&state.members).map(|(id, member)| {
@@ -162,6 +166,7 @@ impl Replica {
             view_change_count: self.view_change_count,
             rollback_count: self.executor.rollback_count,
             pending_request_count: self.terminal_service.get_pending_count(),
+            plaintext: self.plaintext_report,
             members: members.collect(),
         }
     }

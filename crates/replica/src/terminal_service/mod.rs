@@ -8,6 +8,7 @@ mod query_queue;
 mod quotas;
 mod read_queue;
 mod resolution_queue;
+mod speculation_queue;
 #[cfg(test)]
 mod tests;
 
@@ -18,8 +19,8 @@ use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger, MAX_BACKDATING};
 use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
-    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Query, Refusal,
-    Request, RequestId, SECOND,
+    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Operation, Query,
+    Refusal, Request, RequestId, SECOND,
 };
 
 use self::execution_index::ExecutionIndex;
@@ -30,6 +31,8 @@ use self::read_queue::ReadQueue;
 pub use self::read_queue::{ARCHIVE_READ_THREADS, DISK_READ_THREADS};
 pub(crate) use self::read_queue::{Interruption, ReadUsage};
 use self::resolution_queue::ResolutionQueue;
+pub(crate) use self::speculation_queue::Speculation;
+use self::speculation_queue::SpeculationQueue;
 use crate::context::Context;
 use crate::health::MAX_SKEW;
 use crate::idle::is_behind_idle_peer;
@@ -101,6 +104,7 @@ pub(crate) struct TerminalService {
     connection_quotas: ConnectionQuotas,
     query_times: QueryTimes,
     queries: QueryQueue,
+    speculative_plans: SpeculationQueue,
     reads: ReadQueue,
     feeds: FeedQueue,
     resolution_queue: ResolutionQueue,
@@ -122,6 +126,7 @@ pub(crate) struct ServiceInputs<'a> {
     pub ledger: &'a Ledger,
     /// The latest block that `ledger` has committed.
     pub committed_height: Height,
+    pub speculation: Speculation,
     pub certified_height: Height,
     pub certified_at: Micros,
     pub service_level: ServiceLevel,
@@ -141,6 +146,26 @@ impl ServiceInputs<'_> {
             UnknownTerminal | UnknownAccount | NotAuthorized | PeriodOpen | OutdatedKeys
         );
         self.require_current_state().err().filter(|_| depends_on_state).unwrap_or(reason)
+    }
+
+    fn is_administration(&self, request: &Request) -> bool {
+        matches!(
+            request.operation,
+            Operation::Bank(_) | Operation::RenewedBank(..) | Operation::Consortium(_)
+        ) && self.ledger.get_access(&request.id.terminal).is_some_and(|access| access.is_admin)
+    }
+
+    fn submit_request(
+        &self,
+        mempool: &mut Mempool,
+        now: Micros,
+        bank: BankId,
+        request: Request,
+    ) -> Result<(), Refusal> {
+        match self.is_administration(&request) {
+            true => mempool.submit_administration(now, bank, request),
+            false => mempool.submit_request(now, bank, request),
+        }
     }
 
     /// During a stall, ordering a request again only adds to the backlog.
@@ -223,7 +248,7 @@ impl TerminalService {
             }
             let is_needed = is_unexecuted && inputs.is_overdue(now, pending.submitted_at);
             if is_needed {
-                mempool.submit_request(now, find_bank()?, request)?;
+                inputs.submit_request(mempool, now, find_bank()?, request)?;
                 (pending.submitted_at, pending.is_copy_deferred) = (now, false);
             }
             return Ok(is_needed);
@@ -249,11 +274,14 @@ impl TerminalService {
                 terminal: id.terminal,
                 bank,
                 is_overdue: can_execute && age >= RESUBMIT_DELAY,
+                is_administration: inputs.is_administration(&request),
             };
             let idle_copy = (self.deferred.len() < MAX_IDLE_DEFERRED_COUNT
                 && is_behind_idle_peer(context, inputs.ledger.get_ledger_time()))
             .then(|| request.clone());
-            quotas.charge_signer(context, signer, || mempool.submit_request(now, bank, request))?;
+            quotas.charge_signer(context, signer, || {
+                inputs.submit_request(mempool, now, bank, request)
+            })?;
             if let Some(request) = idle_copy {
                 self.defer_request(now, request);
             }
@@ -340,9 +368,14 @@ impl TerminalService {
             {
                 wulan_types::mark_coverage("deferred_retry_is_ordered_again", true);
                 pending.submitted_at = now;
-                let signer = Signer { terminal: request.id.terminal, bank, is_overdue: true };
+                let signer = Signer {
+                    terminal: request.id.terminal,
+                    bank,
+                    is_overdue: true,
+                    is_administration: inputs.is_administration(&request),
+                };
                 self.replace_copy(&digest, self.copy_early_request(context, inputs, &request));
-                let submit = || mempool.submit_request(now, bank, request);
+                let submit = || inputs.submit_request(mempool, now, bank, request);
                 if let Err(reason) = self.signer_quotas.charge_signer(context, signer, submit) {
                     self.refuse_pending(context, digest, reason);
                 }
@@ -373,6 +406,7 @@ impl TerminalService {
     /// Refuses every pending request as `NotReady`, in order of arrival.
     pub fn refuse_all_pending(&mut self, context: &mut Context) {
         wulan_types::mark_coverage("snapshot_refuses_pending_requests", !self.pending.is_empty());
+        self.speculative_plans.refuse_queries(context);
         while let Some((_, digest)) = self.arrivals.pop_front() {
             self.refuse_pending(context, digest, Refusal::NotReady);
         }
@@ -398,7 +432,7 @@ impl TerminalService {
             return self.connection_quotas.charge_connection(context, connection);
         }
         self.query_times.record_query(query);
-        let signer = Signer { terminal, bank, is_overdue: false };
+        let signer = Signer { terminal, bank, is_overdue: false, is_administration: false };
         self.signer_quotas.charge_signer(context, signer, || Ok(()))
     }
 

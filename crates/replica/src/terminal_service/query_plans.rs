@@ -116,21 +116,47 @@ impl TerminalService {
     pub fn serve_queries(&mut self, context: &mut Context, inputs: &ServiceInputs) {
         self.queries.begin_poll(context.get_tick_interval());
         while let Some(admitted) = self.queries.take_due_query(context.now) {
-            if let Err(reason) = self.serve_query(context, inputs, &admitted) {
-                let reason = inputs.mask_stale_refusal(reason);
-                context.send_refusal(admitted.connection, admitted.digest, reason);
+            // A status without a position, such as an expiry or a renewed record, shows no sign of
+            // the block that has caused it.
+            let is_speculative = matches!(admitted.query.kind, QueryKind::PaymentStatuses { .. })
+                && inputs.speculation.latest_height > inputs.committed_height;
+            match self.plan_query(context, inputs, &admitted.query) {
+                Ok(plan) if is_speculative => self.speculative_plans.push_plan(
+                    context.now,
+                    inputs.speculation,
+                    admitted,
+                    plan,
+                ),
+                plan => self.serve_plan(context, inputs, &admitted, plan),
             }
         }
     }
 
-    fn serve_query(
+    pub(super) fn serve_plan(
+        &mut self,
+        context: &mut Context,
+        inputs: &ServiceInputs,
+        admitted: &AdmittedQuery,
+        plan: Result<Plan, Refusal>,
+    ) {
+        if let Err(reason) = plan.and_then(|plan| self.run_plan(context, inputs, admitted, plan)) {
+            context.send_refusal(
+                admitted.connection,
+                admitted.digest,
+                inputs.mask_stale_refusal(reason),
+            );
+        }
+    }
+
+    fn run_plan(
         &mut self,
         context: &mut Context,
         inputs: &ServiceInputs,
         &AdmittedQuery { connection, digest, reader, ref query }: &AdmittedQuery,
+        plan: Plan,
     ) -> Result<(), Refusal> {
         let (terminal, is_repeat) = (query.terminal, reader.is_repeat);
-        match self.plan_query(context, inputs, query)? {
+        match plan {
             Plan::Answer(answer) => {
                 self.queries.charge_answer(context.now, reader, &answer);
                 send_answer(context, inputs, connection, digest, answer)?

@@ -21,6 +21,8 @@ pub(super) struct Signer {
     /// Whether the message is a request that no lane has ordered in time. What a member relays from
     /// a lane is not, so such requests have priority within their bank's rate.
     pub is_overdue: bool,
+    /// Administration is exempt from its bank's rate, which the bank's terminals could use up.
+    pub is_administration: bool,
 }
 
 #[derive(Default)]
@@ -63,7 +65,7 @@ impl SignerQuotas {
     ) -> Result<(), Refusal> {
         let (now, config) = (context.now, &context.config);
         let terminal = self.terminals.entry(signer.terminal).or_default();
-        let bank = (Some(signer.bank) != context.own_bank)
+        let bank = (Some(signer.bank) != context.own_bank && !signer.is_administration)
             .then(|| self.banks.entry(signer.bank).or_default());
         if !terminal.is_ready(now)
             || bank.as_ref().is_some_and(|bank| !bank.is_ready(now, signer.is_overdue))

@@ -2,6 +2,7 @@
 
 mod access;
 mod shares;
+mod speculation;
 
 use wulan_mempool::Mempool;
 use wulan_types::testing::TestCluster;
@@ -10,7 +11,9 @@ use wulan_types::*;
 use crate::context::Context;
 use crate::executor::Executor;
 use crate::queries::Read;
-use crate::terminal_service::{ReadUsage, ServiceInputs, ServiceLevel, TerminalService};
+use crate::terminal_service::{
+    ReadUsage, ServiceInputs, ServiceLevel, Speculation, TerminalService,
+};
 use crate::{Action, ConnectionId, ReplicaConfig, Setup};
 
 const OFFERED_COUNT: usize = 30;
@@ -31,6 +34,10 @@ fn create_inputs(executor: &Executor, certified_height: Height) -> ServiceInputs
     ServiceInputs {
         ledger: &executor.ledger,
         committed_height: executor.state.height,
+        speculation: Speculation {
+            latest_height: executor.get_tentative_height(),
+            rollback_count: executor.rollback_count,
+        },
         certified_height,
         certified_at: 0,
         service_level: ServiceLevel::Current,

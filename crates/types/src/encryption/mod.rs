@@ -3,6 +3,7 @@
 
 mod directory;
 mod envelope;
+mod plaintext;
 
 pub use directory::*;
 pub use envelope::*;

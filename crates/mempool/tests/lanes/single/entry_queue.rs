@@ -28,6 +28,27 @@ fn few_requests_with_many_approvals_wait_no_longer_than_the_maximum_delay() {
 }
 
 #[test]
+fn administration_overtakes_the_backlog_of_its_banks_terminals() {
+    let config = MempoolConfig { cluster_requests_per_s: 40, ..MempoolConfig::default() };
+    let mut fixture = Fixture::new(config);
+    fixture.mempool.set_producing(fixture.now, true);
+    let requests = Vec::from_iter((0..200).map(|_| fixture.create_request()));
+    for (index, request) in requests.iter().cloned().enumerate() {
+        let submit =
+            if index == 100 { Mempool::submit_administration } else { Mempool::submit_request };
+        submit(&mut fixture.mempool, fixture.now, BankId(0), request).unwrap();
+    }
+    let mut dropped_digests = Vec::new();
+    for _ in 0..15 {
+        fixture.run_iteration(100 * MILLISECOND);
+        fixture.advance_lane(1, Tip::default(), false);
+        dropped_digests.extend(fixture.mempool.update_admission(0).1);
+    }
+    let is_dropped = [99, 100, 101].map(|index| dropped_digests.contains(&requests[index].digest));
+    assert_eq!(is_dropped, [true, false, true]);
+}
+
+#[test]
 fn request_is_dropped_only_if_it_expires_while_it_waits() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.mempool.set_producing(fixture.now, true);

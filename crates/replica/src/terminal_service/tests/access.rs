@@ -1,6 +1,284 @@
 //! What each kind of key learns.
 
+use std::sync::Arc;
+
+use wulan_storage::file_system::{FileSystem, SimulatedFileSystem};
+use wulan_storage::{Recovery, SteppedLog, Storage, StorageConfig};
+
 use super::*;
+use crate::job::TaskResult;
+
+/// Account 0 of bank 0 pays it to account 0 of bank 1, in the open day.
+const AMOUNT: u64 = 765_432;
+const REFERENCE: &str = "SECRET";
+
+type KeyName = (&'static str, ReplicaId, u32);
+
+/// The columns of [`get_expected_row`].
+const KEYS: [KeyName; 11] = [
+    ("admin", 0, 0),
+    ("terminal", 0, 0),
+    // It has only the debited account.
+    ("terminal", 0, 1),
+    // It has only another account.
+    ("terminal", 0, 2),
+    // It is revoked.
+    ("terminal", 0, 3),
+    // The payee's bank.
+    ("terminal", 1, 0),
+    // A member that is no party.
+    ("admin", 2, 0),
+    ("terminal", 2, 0),
+    // It is replaced.
+    ("admin", 3, 0),
+    // A bank without a replica.
+    ("admin", 4, 0),
+    ("unenrolled", 0, 0),
+];
+
+/// Returns what the manual grants each of `KEYS`: `P` is an answer that shows the payment, `a` another
+/// answer, and `-` a refusal. See `docs/permissions.md`, `docs/membership.md` and `docs/wire-format.md`.
+fn get_expected_row(kind: &QueryKind) -> &'static str {
+    match kind {
+        QueryKind::Lookup { .. }
+        | QueryKind::Receipts { .. }
+        | QueryKind::RowReceipt { .. }
+        | QueryKind::PaymentReceipt { .. }
+        | QueryKind::Resolutions { .. } => "PPP--P-----",
+        QueryKind::Statement { .. }
+        | QueryKind::StatementSummary { scope: PageScope::Account(_), .. } => "PPP--------",
+        QueryKind::Feed { .. }
+        | QueryKind::ProvenFeed(_)
+        | QueryKind::StatementSummary { scope: PageScope::Bank(_), .. } => "PP---------",
+        QueryKind::NetPositions { .. } | QueryKind::LegacyNetPositions { .. } => "PP---PPa-a-",
+        QueryKind::Table { table: LedgerTable::Caps, .. } => "P-----P--a-",
+        QueryKind::Table { table: LedgerTable::Accounts, .. } => "P-----a--a-",
+        QueryKind::Table { table: LedgerTable::Terminals, .. } | QueryKind::ClosedDay { .. } => {
+            "a-----a--a-"
+        }
+        QueryKind::PaymentStatuses { .. } => "PPP--aaa-a-",
+        QueryKind::Credit { .. } => "-----P-----",
+        QueryKind::KeyChanges { .. } => "aaaa-aaaaa-",
+        QueryKind::Currency
+        | QueryKind::ReferenceRules
+        | QueryKind::LatestSummary
+        | QueryKind::BlockProof { .. }
+        | QueryKind::KeyDirectory
+        | QueryKind::Participants
+        | QueryKind::AgentDirectory => "aaaa-aaa-a-",
+        QueryKind::Reference { .. }
+        | QueryKind::ReferenceStatuses { .. }
+        | QueryKind::TransactionStatuses { .. } => "-----------",
+    }
+}
+
+/// A replica with its storage.
+struct StoredFixture {
+    fixture: Fixture,
+    store: Arc<Storage>,
+    log: SteppedLog,
+}
+
+impl StoredFixture {
+    fn new() -> Self {
+        let mut fixture = Fixture::new();
+        fixture.context.config = ReplicaConfig::default();
+        let disk: Arc<dyn FileSystem> = Arc::new(SimulatedFileSystem::new(0));
+        disk.create_parents("/data/lock".as_ref()).unwrap();
+        let config =
+            StorageConfig { reserve_bytes: Some(0), log_file_bytes: 1 << 20, ..Default::default() };
+        let cluster_id = fixture.cluster.committee.cluster_id;
+        let recovery = Recovery::open_on_file_system(
+            disk,
+            Digest([1; 32]),
+            "/data".as_ref(),
+            cluster_id,
+            0,
+            config,
+        )
+        .unwrap();
+        Self { fixture, store: recovery.get_store(), log: recovery.open_log().unwrap() }
+    }
+
+    /// Executes and stores a block of `operation`, which must not be rejected.
+    fn run_operation(
+        &mut self,
+        (role, bank, index): KeyName,
+        operation: Operation,
+    ) -> (RequestId, EntryPosition) {
+        let Fixture { cluster, executor, context, certified_height, .. } = &self.fixture;
+        let (signer, created_at) = (cluster.create_signer(role, bank, index), certified_height + 1);
+        let request =
+            Request::sign(&*signer, &cluster.committee.cluster_id, created_at, operation, b"")
+                .unwrap();
+        let parent = executor.get_tentative_tips()[0];
+        let batch =
+            Batch::sign(&context.keyring, parent, SECOND, Vec::new(), vec![request.clone()]);
+        self.fixture.certify_request(&request);
+        let CertifiedBlock { block, certificate, .. } =
+            &**self.fixture.terminal_service.get_recent_blocks().back().unwrap();
+        assert!(
+            !matches!(block.entries[0].outcome, Outcome::Rejected(_)),
+            "{:?}",
+            block.entries[0]
+        );
+        let records = vec![
+            Record::Batch(batch.into()),
+            Record::Block(block.clone()),
+            Record::Certificate(certificate.clone()),
+        ];
+        self.log.append(records).and_then(|()| self.log.sync_records()).unwrap();
+        (request.id, EntryPosition { height: block.header.height, index: 0 })
+    }
+
+    fn run_bank_action(&mut self, bank: ReplicaId, action: BankAction) {
+        self.run_operation(("admin", bank, 0), Operation::Bank(action.into()));
+    }
+
+    fn run_proposal(&mut self, action: ConsortiumAction) {
+        let cluster = &self.fixture.cluster;
+        let admins = (0..3).map(|bank| cluster.create_signer("admin", bank, 0));
+        self.run_operation(KEYS[0], cluster.approve_action(action, 0, admins));
+    }
+
+    fn read_answer(
+        &mut self,
+        (role, bank, index): KeyName,
+        kind: QueryKind,
+    ) -> Option<QueryAnswer> {
+        let Fixture {
+            cluster, executor, context, terminal_service: service, certified_height, ..
+        } = &mut self.fixture;
+        context.now += MILLISECOND * 10;
+        let terminal = cluster.create_signer(role, bank, index).get_public_key();
+        let (inputs, query) = (
+            create_inputs(executor, *certified_height),
+            Query { terminal, created_at: context.now, kind },
+        );
+        service.handle_query(context, &inputs, 0, Digest::default(), query);
+        service.serve_queries(context, &inputs);
+        service.serve_feeds(context, &inputs, &Default::default());
+        loop {
+            match context.actions.pop().expect("the query has a reply") {
+                Action::Reply { message: ServerMessage::Answer { answer, .. }, .. } => {
+                    return Some(answer);
+                }
+                Action::Reply { .. } => return None,
+                Action::Run(job) => {
+                    let TaskResult::Read(usage, outcome) = job.run(&*self.store).unwrap().0 else {
+                        continue;
+                    };
+                    service.finish_read(context, usage, outcome);
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+/// Returns whether `answer` has the amount, a position or a balance after the payment, or its status.
+fn shows_payment(answer: &QueryAnswer) -> bool {
+    if let QueryAnswer::PaymentStatuses { statuses, .. } = answer {
+        return statuses != &[PaymentStatus::Unused];
+    }
+    let (text, balance) = (format!("{answer:?}"), TestCluster::BALANCE);
+    let bank_balance = balance * u64::from(TestCluster::ACCOUNT_COUNT);
+    let values = [AMOUNT, balance - AMOUNT, balance + AMOUNT, bank_balance - AMOUNT]
+        .map(|value| value.to_string());
+    text.split(|character: char| !character.is_alphanumeric())
+        .any(|word| word == REFERENCE || values.iter().any(|value| value == word))
+}
+
+#[test]
+fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
+    let mut stored = StoredFixture::new();
+    let cluster = stored.fixture.cluster.clone();
+    let registration = cluster.create_bank_registration(4).into();
+    let reference_limits = ReferenceLimits { window_us: DAY, capacity: 1_000 };
+    stored.run_proposal(ConsortiumAction::AddBank { registration, reference_limits });
+    for (index, account) in [(1, 0), (2, 5)] {
+        let signer = cluster.create_signer("terminal", 0, index);
+        let enrolment =
+            Enrolment::sign(&*signer, &cluster.committee.cluster_id, BankId(0)).unwrap();
+        let update = PermissionUpdate { accounts: Some((account, account)), max_amount: None };
+        stored.run_bank_action(0, update.create_action(enrolment));
+    }
+    let terminal = cluster.create_signer("terminal", 0, 3).get_public_key();
+    stored.run_bank_action(0, BankAction::RevokeTerminal { terminal });
+    let rule = AcceptanceRule { first_account: 0, last_account: 0, timeout_us: 20 * SECOND };
+    stored.run_bank_action(1, BankAction::SetAcceptance(Some(rule)));
+    let replacement = KeyReplacement { replica: None, ..cluster.create_key_replacement(3, 1) };
+    stored.run_proposal(ConsortiumAction::ReplaceKeys(replacement.into()));
+    stored.run_proposal(ConsortiumAction::CloseDay { day: 1, not_before: 0 });
+
+    let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+    let (bank, reference): (_, Reference) = (from.bank, REFERENCE.parse().unwrap());
+    let transfer = ReferencedTransfer::new(from, to, AMOUNT, reference.clone(), b"");
+    let (id, position) =
+        stored.run_operation(KEYS[1], Operation::ReferencedTransfer(transfer.clone().into()));
+    stored.run_operation(
+        KEYS[5],
+        Operation::AnswerReservations([ReservationAnswer::accept(position)].into()),
+    );
+    stored.run_proposal(ConsortiumAction::CloseDay { day: 2, not_before: 0 });
+
+    let (start, row_limit, height) = (EntryPosition::default(), 100, Some(position.height + 1));
+    let create_summary =
+        |scope| QueryKind::StatementSummary { scope, period: Period::Day(2), progress: None };
+    let kinds = [
+        QueryKind::Lookup { id },
+        QueryKind::Statement { account: from, start, row_limit },
+        QueryKind::Feed { bank, start, row_limit },
+        QueryKind::LegacyNetPositions { height },
+        QueryKind::Reference { bank, reference: reference.clone() },
+        QueryKind::ReferenceStatuses { transfers: vec![transfer.clone()] },
+        QueryKind::Receipts { positions: vec![position] },
+        QueryKind::ClosedDay { day: 1 },
+        create_summary(PageScope::Account(from)),
+        create_summary(PageScope::Bank(bank)),
+        QueryKind::Table { table: LedgerTable::Terminals, start: 0 },
+        QueryKind::Table { table: LedgerTable::Accounts, start: 0 },
+        QueryKind::KeyChanges { known_count: 0 },
+        QueryKind::NetPositions { height },
+        QueryKind::Currency,
+        QueryKind::RowReceipt { position },
+        QueryKind::TransactionStatuses { transfers: vec![transfer] },
+        QueryKind::PaymentStatuses { subjects: vec![StatusSubject::Reference(reference.clone())] },
+        QueryKind::PaymentReceipt { position },
+        QueryKind::ReferenceRules,
+        QueryKind::ProvenFeed(FeedQuery::new(bank, start)),
+        QueryKind::LatestSummary,
+        QueryKind::BlockProof { height: position.height },
+        QueryKind::KeyDirectory,
+        QueryKind::Credit { payer_bank: bank, reference },
+        QueryKind::Participants,
+        QueryKind::AgentDirectory,
+        QueryKind::Resolutions { reservations: vec![position], max_wait_ms: 0 },
+    ];
+    for tag in 0..=u8::MAX {
+        let error = decode::<QueryKind>(&[tag]).err().map(|error| error.0).unwrap_or_default();
+        let is_listed = kinds.iter().any(|kind| encode(kind)[0] == tag);
+        assert_eq!(is_listed, !error.contains("variant"), "query {tag}: {error}");
+    }
+    let mut differences = Vec::new();
+    let mut check_kind = |stored: &mut StoredFixture, kind: QueryKind| {
+        let row = String::from_iter(KEYS.map(|key| match stored.read_answer(key, kind.clone()) {
+            Some(answer) if shows_payment(&answer) => 'P',
+            Some(_) => 'a',
+            None => '-',
+        }));
+        differences.extend((row != get_expected_row(&kind)).then(|| format!("{row}: {kind:?}")));
+    };
+    kinds.into_iter().for_each(|kind| check_kind(&mut stored, kind));
+    // The table has only the open day.
+    let to = AccountId { number: 1, ..to };
+    stored.run_operation(
+        KEYS[1],
+        Operation::Transfer { from: AccountId { number: 1, ..from }, to, amount: AMOUNT },
+    );
+    check_kind(&mut stored, QueryKind::Table { table: LedgerTable::Caps, start: 0 });
+    assert!(differences.is_empty(), "{differences:#?}");
+}
 
 #[test]
 fn bank_without_a_replica_lists_only_its_own_cap() {

@@ -130,3 +130,21 @@ fn execution_index_finds_each_id_and_no_other() {
         assert_eq!(index.find_index(&block, &id).map(|index| index as usize), expected);
     }
 }
+
+#[test]
+fn terminals_cannot_use_up_the_rate_of_their_banks_administration() {
+    let mut fixture = Fixture::new();
+    assert_eq!([0, 1].map(|index| fixture.count_admitted(SECOND, (1, index))), [10, 6]);
+    let [admin, terminal] = ["admin", "terminal"]
+        .map(|role| fixture.cluster.create_signer(role, 1, 2 * u32::from(role == "terminal")));
+    let action = BankAction::RevokeTerminal { terminal: terminal.get_public_key() };
+    let is_admitted = [terminal, admin].map(|signer| {
+        let (cluster_id, operation) =
+            (fixture.cluster.committee.cluster_id, Operation::Bank(action.clone().into()));
+        fixture.submit_request(
+            0,
+            &Request::sign(&*signer, &cluster_id, SECOND, operation, b"").unwrap(),
+        )
+    });
+    assert_eq!(is_admitted, [false, true]);
+}
