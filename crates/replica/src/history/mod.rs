@@ -1,6 +1,7 @@
 //! What a replica does with blocks after their execution. Execution waits for none of it.
 //! See `docs/history.md`.
 
+mod fetch_allowances;
 mod jobs;
 mod party_requests;
 pub(crate) mod recent;
@@ -21,6 +22,7 @@ use wulan_types::{
     Request, Threshold,
 };
 
+use self::fetch_allowances::FetchAllowances;
 pub(crate) use self::jobs::{HistoryResult, HistoryTask};
 use self::party_requests::PartyRequests;
 use self::recent::RecentBlocks;
@@ -49,6 +51,7 @@ pub(crate) struct History {
     recent_blocks: RecentBlocks,
     party_requests: PartyRequests,
     cache: RemittanceCache,
+    allowances: FetchAllowances,
     pub repair: Repair,
     pub reporter: Reporter,
     quota_limit: IntervalLimit,
@@ -90,6 +93,7 @@ impl History {
             .map(|bank| self.party_requests.take_requests(&batches, bank))
             .unwrap_or_default();
         if batches.iter().any(|batch| batch.is_coded()) {
+            self.allowances.add_batches(&batches);
             self.recent_blocks.add_block(context.now, block.clone(), batches, requests);
         }
     }
@@ -106,9 +110,9 @@ impl History {
         if !has_query_share(own_count, total_count, WAITING_QUERY_CAPACITY) {
             return context.send_reply(answer.connection, answer.create_reply([], true));
         }
-        let (missing, purpose) =
-            (std::mem::take(&mut answer.missing_payloads), FetchPurpose::Query(answer));
-        self.fetcher.start_fetch(context.now, purpose, FetchPolicy::Interactive, missing);
+        let missing = std::mem::take(&mut answer.missing_payloads);
+        let policy = self.allowances.charge_fetch(answer.bank, &missing);
+        self.fetcher.start_fetch(context.now, FetchPurpose::Query(answer), policy, missing);
         self.poll_at = 0;
     }
 

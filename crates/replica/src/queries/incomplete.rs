@@ -68,3 +68,6 @@ impl IncompleteAnswer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -28,6 +28,8 @@ const STALL_TIMEOUT: Micros = 5 * SECOND;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum FetchPolicy {
+    /// Has a deadline. The caller has charged it to a limit of its own, in place of the background rate.
+    Prepaid,
     /// Shares the background rate, ahead of the other fetches, and has a deadline.
     Interactive,
     Background,
@@ -161,10 +163,9 @@ impl<T> PayloadFetcher<T> {
             exhausted_peers: ReplicaSet::default(),
         };
         let items = missing.into_iter().map(create_item).enumerate().collect();
-        let deadline = if policy == FetchPolicy::Interactive {
-            now + INTERACTIVE_TIMEOUT
-        } else {
-            Micros::MAX
+        let deadline = match policy {
+            FetchPolicy::Prepaid | FetchPolicy::Interactive => now + INTERACTIVE_TIMEOUT,
+            FetchPolicy::Background => Micros::MAX,
         };
         let owner_deadline = Some(now + OWNER_TIMEOUT);
         self.next_fetch_id += 1;
@@ -243,7 +244,8 @@ impl<T> PayloadFetcher<T> {
         all_sources: Sources,
     ) -> Option<()> {
         let fetch = self.fetches.get_mut(&fetch_id)?;
-        if !context.fetches.has_background_credit(context.now, KIND) {
+        let uses_background_rate = fetch.policy != FetchPolicy::Prepaid;
+        if uses_background_rate && !context.fetches.has_background_credit(context.now, KIND) {
             return None;
         }
         let (sources, waits_for_owners) =
@@ -268,7 +270,9 @@ impl<T> PayloadFetcher<T> {
                 keys.push(item.missing.key.clone());
             }
         }
-        charge_background_rate(context, KIND, byte_count);
+        if uses_background_rate {
+            charge_background_rate(context, KIND, byte_count);
+        }
         fetch.served_at = context.now;
         let tag = FetchTag::Payloads(fetch_id, indexes);
         send_request(context, peer, TransferRequest::Payloads(keys), tag, byte_count);
