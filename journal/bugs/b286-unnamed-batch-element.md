@@ -10,4 +10,13 @@
 
 **Cost.** Each element is scanned twice. That was not measured.
 
-**Open.** The HTTP library itself refuses malformed or oversized headers, with a 400 or 431 that has no JSON body. No fix was tried. `test_an_error_for_a_malformed_header_has_a_body` is expected to fail.
+## Malformed headers
+
+**Cause.** hyper itself refuses malformed or oversized headers, with a 400, 414 or 431 that has no body, and it has no hook for that response.
+
+**Fix.** That response is all that hyper writes between calls. The server holds it back, adds the JSON body, and then discards further input as after any last response.
+The connection's phase could not mark the time between calls, because each flush of a stream of events ends the phase `Writing`. So a call lasts until hyper has dropped and flushed its body.
+
+**Tests.** `test_an_error_for_a_malformed_header_has_a_body` was expected to fail before. `malformed_or_oversized_headers_get_a_json_error` adds later calls of a connection, and the 431.
+
+**Cost.** One more allocation for each response. By the code, a pipelined request that is refused while the previous response is still unsent gets no body.

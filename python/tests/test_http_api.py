@@ -238,7 +238,6 @@ def test_an_element_of_another_type_is_named(api):
     assert "requests[1]" in api.send_json("/v1/requests/batch", body, 400)["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=json.JSONDecodeError, reason="B286: the body is empty")
 def test_an_error_for_a_malformed_header_has_a_body(api):
     status, text = api.send_call("POST", "/v1/requests", headers={"Content-Length": "x"})
     assert (status, json.loads(text)["status"]) == (400, "error")

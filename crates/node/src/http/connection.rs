@@ -20,13 +20,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::Counter;
-use tokio::io::{AsyncRead, AsyncWrite, copy, sink};
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::error::HttpError;
+use super::parse_errors::ParseErrorCapture;
 use super::phase::{ConnectionHandle, ObservedStream, Phase};
 use super::tls::{HttpAcceptor, accept_caller};
 
@@ -82,12 +83,19 @@ impl CallService {
         handle: &ConnectionHandle,
     ) -> Result<()> {
         let expires_at = Instant::now() + CONNECTION_LIFETIME;
-        let service = service_fn(|request| self.serve_call(request, handle, expires_at));
-        http1::Builder::new()
+        let capture = ParseErrorCapture::new();
+        let service =
+            service_fn(|request| capture.track_call(self.serve_call(request, handle, expires_at)));
+        let result = http1::Builder::new()
             .header_read_timeout(None)
             .max_buf_size(MAX_HEADER_BYTES)
-            .serve_connection(TokioIo::new(ObservedStream(&mut stream, handle)), service)
-            .await?;
+            .serve_connection(TokioIo::new(ObservedStream(&mut stream, handle, &capture)), service)
+            .await;
+        if let Err(error) = result {
+            let Some(response) = capture.create_response(&error) else { bail!(error) };
+            stream.write_all(response.as_bytes()).await?;
+            stream.shutdown().await?;
+        }
         // Closing with unread input resets the connection, so a caller that is still sending a refused
         // body would not get the response (RFC 9112, section 9.6).
         handle.set_phase(Phase::Lingering);

@@ -3,7 +3,7 @@
 use axum::Json;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
-use serde_json::json;
+use serde_json::{Value, json};
 
 pub(crate) struct HttpError(pub StatusCode, pub String);
 
@@ -18,8 +18,12 @@ impl HttpError {
     }
 }
 
+pub(super) fn create_error_body(message: &str) -> Value {
+    json!({"status": "error", "error": message})
+}
+
 impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
-        (self.0, Json(json!({"status": "error", "error": self.1}))).into_response()
+        (self.0, Json(create_error_body(&self.1))).into_response()
     }
 }

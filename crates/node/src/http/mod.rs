@@ -3,6 +3,7 @@
 mod connection;
 mod error;
 mod listener;
+mod parse_errors;
 mod phase;
 mod sockets;
 #[cfg(test)]

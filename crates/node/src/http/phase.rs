@@ -10,6 +10,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tokio_util::sync::CancellationToken;
 
+use super::parse_errors::ParseErrorCapture;
+
 /// For a TLS handshake with the first call's headers, and for a later call's headers.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(10);
 /// Exceeds the 60 s of common proxies and pools, so that the caller closes first.
@@ -104,7 +106,11 @@ impl ConnectionHandle {
 }
 
 /// Reports the first byte of a call and the last one of a response, which hyper does not.
-pub(super) struct ObservedStream<'a, S>(pub &'a mut S, pub &'a ConnectionHandle);
+pub(super) struct ObservedStream<'a, S>(
+    pub &'a mut S,
+    pub &'a ConnectionHandle,
+    pub &'a ParseErrorCapture,
+);
 
 impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
     fn poll_read(
@@ -120,11 +126,11 @@ impl<S: AsyncRead + Unpin> AsyncRead for ObservedStream<'_, S> {
 
 impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<'_, S> {
     fn poll_write(
-        mut self: Pin<&mut Self>,
+        self: Pin<&mut Self>,
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write(context, bytes)
+        self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
     fn poll_write_vectored(
@@ -132,7 +138,10 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<'_, S> {
         context: &mut Context<'_>,
         slices: &[io::IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        Pin::new(&mut self.0).poll_write_vectored(context, slices)
+        match self.2.capture_bytes(slices) {
+            Some(byte_count) => Poll::Ready(Ok(byte_count)),
+            None => Pin::new(&mut self.0).poll_write_vectored(context, slices),
+        }
     }
 
     /// Otherwise hyper copies each body, and the copy escapes the API's memory budget.
@@ -143,10 +152,14 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for ObservedStream<'_, S> {
     fn poll_flush(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
         let result = ready!(Pin::new(&mut self.0).poll_flush(context));
         self.1.replace_phase(Phase::Writing, Phase::Idle);
+        self.2.handle_flush();
         Poll::Ready(result)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.0).poll_shutdown(context)
+        match self.2.has_response() {
+            true => Poll::Ready(Ok(())),
+            false => Pin::new(&mut self.0).poll_shutdown(context),
+        }
     }
 }

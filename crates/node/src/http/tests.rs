@@ -190,3 +190,21 @@ async fn http_uploads_that_stall_on_every_connection_block_no_call() {
     sockets[255].write_all(b"x").await.unwrap();
     assert!(!read_response(&mut sockets[255]).await.unwrap().contains("connection: close"));
 }
+
+#[tokio::test(start_paused = true)]
+async fn malformed_or_oversized_headers_get_a_json_error() {
+    let address = start_server();
+    let oversized = format!("padding: {}", "x".repeat(200_000));
+    for (header, code, is_first) in
+        [("content-length: x", 400, true), ("no colon", 400, false), (&oversized, 431, false)]
+    {
+        let (mut socket, mut response) = (open_connection(address), String::new());
+        assert!(is_first || make_call(&mut socket).await);
+        socket.write_all(format!("POST / HTTP/1.1\r\n{header}\r\n\r\n").as_bytes()).await.unwrap();
+        socket.read_to_string(&mut response).await.unwrap();
+        let (head, body) = response.split_once("\r\n\r\n").unwrap();
+        assert!(head.starts_with(&format!("HTTP/1.1 {code}")), "{head}");
+        assert!(head.contains(&format!("content-length: {}\r\n", body.len())), "{response}");
+        assert_eq!(serde_json::from_str::<serde_json::Value>(body).unwrap()["status"], "error");
+    }
+}
