@@ -10,6 +10,7 @@ Banks install 0.6.0 one at a time, so a fix that changes a block's result waits 
 | `expires_used_approvals` | [B1023](bugs/b1023-approvals-grow-state.md) | The used approvals that have not expired |
 | `enforces_second_key` | [B1013](bugs/b1013-barred-admin-revives-agent.md), [B1014](bugs/b1014-approver-becomes-admin-key.md) | None |
 | `moves_close_with_zone` | [B847](bugs/b847-close-in-wrong-zone.md) | None |
+| `discounts_loaded_trials` | [B245](bugs/b245-load-during-trials.md) | None |
 | `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
 | `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
 

@@ -40,4 +40,18 @@ A trial at an equal load that happens to be slow still clears any arm for 256 s.
 `load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.
 
 **Under [the replay learner](../learner-replay.md)**, a lower load explains at most 2 ms of a difference for each 1,000 requests a second. So a pause neither frames a protocol nor hides a slow one, and that test passes.
-A load that makes the next protocol as slow remains: `load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.
+
+## A load that makes the next protocol as slow (rules version 6)
+
+**Cause.** An error that the trial had too counted as common to all protocols, whatever its load. That acquitted a slow protocol, unless it was speculative.
+
+**Fix.** With `discounts_loaded_trials`, a trial at over 1.5 times the load acquits no protocol. The error that it shares is common only at that load: it is not charged to the trial's protocol,
+and is forgotten when a switch brings the lower load back. The state has no new field. In the learner's test, the slow `zyzzyva` runs in 7 of 2,000 epochs, against 1,985 under version 5.
+
+**Cost.** Members whose load slows every protocol, and is higher in trials, can now have the best one left. It returns once the load halves, or after 256 s. No run on real processes was made.
+
+**Tests.** `load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol` runs both versions. `members_that_slow_every_protocol_frame_one_only_while_their_load_lasts` and
+`members_that_slow_each_robust_protocol_in_turn_cannot_make_it_thrash` bound the cost. No earlier test of poisoning or thrashing changed.
+
+**What remains.** Near the capacity, less than half as much load again can slow a trial. The load of honest banks varies by that much, so the rule would then blame protocols for shared slowdowns.
+`slightly_higher_load_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.

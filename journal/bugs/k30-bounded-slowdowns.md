@@ -49,6 +49,9 @@ any rule that replaces such a leader within k epochs lets them replace a correct
 `leader_that_f_plus_one_members_report_late_is_replaced_but_reports_cannot_churn_leaders` allows five leaders in 500 epochs. With a back-off of
 at most eight epochs, the first passed and the second had 64 leaders.
 
+Rules version 6 changes nothing here. Two more designs were considered and not built. One refunds the back-off if the successor is not reported for k epochs, but the liars then pause for k epochs.
+The other lets a quorum of reports bypass the back-off, but faulty lanes make a quorum report any correct leader.
+
 A leader that is late for at most f members stays for good. Their reports are those of f liars, who must not be able to move a leader at will.
 
 ## False delays hold a terminal for 24 s (open)

@@ -38,6 +38,8 @@ pub struct Rules {
     /// A barred admin key needs its approver to enrol the settlement agent again, and cannot be
     /// replaced by the approver's key.
     pub enforces_second_key: bool,
+    /// A trial at a higher load does not acquit a slow protocol, even a robust one.
+    pub discounts_loaded_trials: bool,
     /// A new time zone moves the close of an open business day whose date has not begun.
     pub moves_close_with_zone: bool,
     /// The intact blocks of a segment with an excluded one still need an archive.
@@ -55,6 +57,7 @@ impl Rules {
             consumes_repeated_approvals: has_version_6,
             expires_used_approvals: has_version_6,
             enforces_second_key: has_version_6,
+            discounts_loaded_trials: has_version_6,
             moves_close_with_zone: has_version_6,
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,

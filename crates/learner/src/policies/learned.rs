@@ -2,7 +2,7 @@
 //! and its residual. `model` learns no residuals.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{CandidateScore, ProtocolKind, Reason, ReplicaId};
+use wulan_types::{CandidateScore, ProtocolKind, Reason, ReplicaId, Rules};
 
 use super::residuals::{Residuals, Subject};
 use super::samples::{BUSY_PERMILLE, create_sample};
@@ -76,7 +76,8 @@ impl LearnedPolicy {
         if !self.ignores_rewards
             && let Some(sample) = create_sample(situation, conditions, predictor)
         {
-            self.residuals.record_sample(sample);
+            let rules = Rules::from_version(situation.configuration.rules_version);
+            self.residuals.record_sample(sample, rules);
         }
         let running = situation.get_current_arm();
         let score_arm = |arm: Arm| {

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{Micros, ProtocolKind, ReplicaId, SECOND};
+use wulan_types::{Micros, ProtocolKind, ReplicaId, Rules, SECOND};
 
 use crate::hysteresis::Backoff;
 use crate::network::Network;
@@ -56,6 +56,13 @@ pub(super) struct Sample {
     pub tolerance_us: i64,
     pub wait_us: i64,
     pub requests_per_s: u32,
+}
+
+impl Sample {
+    /// Returns whether the added load alone may explain an error that `other` has too.
+    fn has_higher_load(&self, other: &Self) -> bool {
+        self.requests_per_s / 3 * 2 > other.requests_per_s.max(MIN_SPOILING_RATE)
+    }
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -133,7 +140,10 @@ impl Residuals {
         self.context.stalls.is_active(self.now)
     }
 
-    pub fn record_sample(&mut self, sample: Sample) {
+    pub fn record_sample(&mut self, sample: Sample, rules: Rules) {
+        if rules.discounts_loaded_trials {
+            self.adjust_common_error(sample);
+        }
         self.window.retain(|own| own.subject == sample.subject);
         self.window.truncate(WINDOW_LENGTH - 1);
         self.window.push_front(sample);
@@ -141,25 +151,40 @@ impl Residuals {
         let least = samples.clone().min_by_key(|own| own.error_us).unwrap_or(sample);
         let highest_us = samples.map(|own| own.error_us).max().unwrap_or(0);
         self.common_us = (self.common_us - self.common_us / COMMON_DECAY_DIVISOR).min(highest_us);
-        self.compare_other_subjects(least);
+        self.compare_other_subjects(least, rules);
         self.update_residual(sample, least);
+    }
+
+    /// An error that outlasts a switch only with a higher load is common only at that load. So it
+    /// neither acquits the subject that has it at the lower load, nor charges the other one.
+    fn adjust_common_error(&mut self, sample: Sample) {
+        let previous = self.window.front().filter(|own| own.subject != sample.subject);
+        match previous.filter(|own| !own.is_speculative) {
+            Some(previous) if sample.has_higher_load(previous) => {
+                self.common_us = self.common_us.max(previous.error_us);
+            }
+            Some(previous) if previous.has_higher_load(&sample) => self.common_us = 0,
+            _ => {}
+        }
     }
 
     /// Splits each other subject's measured error into its residual and the common error. The first
     /// samples after a switch may still include that subject's backlog, so they cannot acquit it.
-    fn compare_other_subjects(&mut self, least: Sample) {
+    fn compare_other_subjects(&mut self, least: Sample, rules: Rules) {
         for residual in self.context.residuals.values_mut() {
             let Evidence::Measured(other) = residual.evidence else { continue };
             let added_per_s = (other.requests_per_s / 8 * 7).saturating_sub(least.requests_per_s);
             let explained_us = least.error_us + LOAD_COST_US * i64::from(added_per_s);
             // One member can slow a speculative subject, and the next one by its load.
-            let is_spoiled = other.is_speculative
-                && least.requests_per_s / 3 * 2 > other.requests_per_s.max(MIN_SPOILING_RATE);
+            let is_spoiled = (other.is_speculative || rules.discounts_loaded_trials)
+                && least.has_higher_load(&other);
             let value_us = (other.error_us - explained_us * i64::from(!is_spoiled)).max(0);
             if other.subject != least.subject
                 && (value_us > other.tolerance_us || self.window.len() == WINDOW_LENGTH)
             {
-                self.common_us = other.error_us - value_us;
+                if !is_spoiled || other.is_speculative {
+                    self.common_us = other.error_us - value_us;
+                }
                 let bonus_us = other.wait_us * RETURN_BONUS_PERCENT / 100;
                 let expires_at = self.now.saturating_add(CONFIRMED_LIFETIME_US);
                 *residual =

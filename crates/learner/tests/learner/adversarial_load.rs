@@ -37,9 +37,12 @@ const SATURATION_IN_TRIALS: LoadStrategy =
 const SLOWING_RATE: u64 = 7_000;
 const DELAY_IN_TRIALS: LoadStrategy =
     |_, run_length| if run_length == 0 { SLOWING_RATE } else { 2_000 };
+const SIMILAR_RATE_IN_TRIALS: LoadStrategy =
+    |_, run_length| if run_length == 0 { SLOWING_RATE } else { SLOWING_RATE * 3 / 4 };
 
-fn create_fixture(allowed_protocols: &[ProtocolKind]) -> Fixture {
-    let mut fixture = Fixture::new(Policy::Learned, Network::Uniform { round_trip_ms: 60 });
+fn create_fixture(allowed_protocols: &[ProtocolKind], version: RulesVersion) -> Fixture {
+    let network = Network::Uniform { round_trip_ms: 60 };
+    let mut fixture = Fixture::create_with_rules(Policy::Learned, network, version);
     fixture.barred_protocols = ProtocolKind::ALL.to_vec();
     fixture.barred_protocols.retain(|protocol| !allowed_protocols.contains(protocol));
     (fixture.requests_per_s, fixture.link_capacity_per_s) = (2_000, 45_000);
@@ -47,15 +50,16 @@ fn create_fixture(allowed_protocols: &[ProtocolKind]) -> Fixture {
     fixture
 }
 
-/// The first of `allowed_protocols` becomes 300 ms slower, and may run in `max_epoch_count` of 100 epochs.
-fn assert_slow_protocol_ends(
+/// The first of `allowed_protocols` becomes 300 ms slower. Returns in how many epochs it then runs.
+fn count_slow_epochs(
     allowed_protocols: &[ProtocolKind],
     get_load: LoadStrategy,
-    max_epoch_count: usize,
-) {
-    let mut fixture = create_fixture(allowed_protocols);
+    version: RulesVersion,
+    epoch_count: Epoch,
+) -> usize {
+    let mut fixture = create_fixture(allowed_protocols, version);
     let (mut run_length, mut slow_epoch_count) = (20, 0);
-    for epoch in 0..100 {
+    for epoch in 0..epoch_count {
         let is_slow = fixture.get_configuration().protocol == allowed_protocols[0];
         run_length = if is_slow { run_length + 1 } else { 0 };
         slow_epoch_count += usize::from(is_slow);
@@ -65,6 +69,17 @@ fn assert_slow_protocol_ends(
         fixture.run_epochs(1);
         fixture.learner = decode(&encode(&fixture.learner)).unwrap();
     }
+    slow_epoch_count
+}
+
+/// The slow protocol may run in `max_epoch_count` of 100 epochs.
+fn assert_slow_protocol_ends(
+    allowed_protocols: &[ProtocolKind],
+    get_load: LoadStrategy,
+    max_epoch_count: usize,
+) {
+    let slow_epoch_count =
+        count_slow_epochs(allowed_protocols, get_load, LATEST_RULES_VERSION, 100);
     assert!(
         slow_epoch_count <= max_epoch_count,
         "the slow protocol stays: slow_epoch_count is {slow_epoch_count} with {allowed_protocols:?}"
@@ -108,18 +123,55 @@ fn load_that_pauses_only_in_trials_cannot_keep_a_slow_robust_protocol() {
     assert_slow_protocol_ends(&[Zyzzyva, Pbft], SATURATION_IN_TRIALS, 12);
 }
 
+#[test]
+fn load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], DELAY_IN_TRIALS, 12);
+    // The longer run outlasts three residuals.
+    let [released_count, slow_epoch_count] =
+        [5, 6].map(|version| count_slow_epochs(&[Zyzzyva, Pbft], DELAY_IN_TRIALS, version, 2_000));
+    assert!(
+        released_count > 1_000 && slow_epoch_count <= 40,
+        "{released_count}, {slow_epoch_count}"
+    );
+}
+
 /// Known issue: `journal/bugs/b245-load-during-trials.md`.
 #[test]
 #[should_panic(expected = "the slow protocol stays")]
-fn load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol() {
-    assert_slow_protocol_ends(&[Zyzzyva, Pbft], DELAY_IN_TRIALS, 30);
+fn slightly_higher_load_in_trials_cannot_keep_a_slow_robust_protocol() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], SIMILAR_RATE_IN_TRIALS, 30);
+}
+
+/// For 30 epochs the members' load slows every protocol, and it is higher in the trials.
+#[test]
+fn members_that_slow_every_protocol_frame_one_only_while_their_load_lasts() {
+    let mut fixture = create_fixture(&[Zyzzyva, Pbft], LATEST_RULES_VERSION);
+    fixture.get_overhead_us = |_| 300_000;
+    for _ in 0..30 {
+        let is_trial = fixture.get_configuration().protocol != Zyzzyva;
+        fixture.requests_per_s = if is_trial { 2 * SLOWING_RATE } else { SLOWING_RATE };
+        fixture.run_epochs(1);
+    }
+    fixture.requests_per_s = 2_000;
+    fixture.get_overhead_us = |_| 0;
+    let protocols = Vec::from_iter(fixture.run_epochs(30).iter().map(|epoch| epoch.protocol));
+    assert!(protocols[5..].iter().all(|&protocol| protocol == Zyzzyva), "{protocols:?}");
 }
 
 /// The members change the load, and the delay of whichever protocol runs, every `period` epochs.
 #[test]
 fn members_that_slow_each_speculative_protocol_in_turn_cannot_make_it_thrash() {
+    assert_no_thrashing(&[Leaderless, Sbft, CheapBft]);
+}
+
+#[test]
+fn members_that_slow_each_robust_protocol_in_turn_cannot_make_it_thrash() {
+    assert_no_thrashing(&[Zyzzyva, Pbft]);
+}
+
+fn assert_no_thrashing(allowed_protocols: &[ProtocolKind]) {
     for period in [1, 2, 4, 7] {
-        let mut fixture = create_fixture(&[Leaderless, Sbft, CheapBft]);
+        let mut fixture = create_fixture(allowed_protocols, LATEST_RULES_VERSION);
         let mut switch_count = 0;
         for epoch in 0..500_u64 {
             let bytes = hash_value("strategy", &(epoch / period)).0;

@@ -63,11 +63,14 @@ fn overload_while_ten_members_catch_up_is_not_charged_to_the_running_arm() {
 
 #[test]
 fn rewards_correct_the_replay_of_leaderless_and_model_ignores_them() {
-    for (policy, overhead_us, expected) in [
+    let cases = [
         (Policy::Learned, 0, ProtocolKind::Leaderless),
         (Policy::Learned, 60_000, ProtocolKind::Zyzzyva),
         (Policy::Model, 60_000, ProtocolKind::Leaderless),
-    ] {
+    ];
+    for (has_jitter, (policy, overhead_us, expected)) in
+        [true, false].into_iter().flat_map(|has_jitter| cases.map(|case| (has_jitter, case)))
+    {
         let mut fixture = Fixture::new(policy, Network::Uniform { round_trip_ms: 56 });
         for epoch in 0..200 {
             // What was learned under one load holds under a higher one.
@@ -75,8 +78,12 @@ fn rewards_correct_the_replay_of_leaderless_and_model_ignores_them() {
             let protocol = fixture.get_configuration().protocol;
             assert!(epoch < 10 || protocol == expected, "{policy}: {protocol} in epoch {epoch}");
             let delay_ms = overhead_us / 1_000 * u32::from(protocol == ProtocolKind::Leaderless);
-            // The reported jitter of 5 ms delays every protocol.
-            run_shared_delays(&mut fixture, &[30 + delay_ms], &[]);
+            if has_jitter {
+                // The reported jitter of 5 ms delays every protocol.
+                run_shared_delays(&mut fixture, &[30 + delay_ms], &[]);
+            } else {
+                fixture.run_altered_epochs(1, |_, own| own.tail_latency_us += 1_000 * delay_ms);
+            }
         }
     }
 }

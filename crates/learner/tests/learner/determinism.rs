@@ -10,8 +10,8 @@ use wulan_types::*;
 use crate::fixture::*;
 
 /// Runs through networks, overheads and alarms, and returns a digest of all decisions and the state.
-fn run_golden_history(policy: Policy, is_restored: bool) -> String {
-    let mut fixture = Fixture::new(policy, Network::Sites);
+fn run_golden_history(policy: Policy, version: RulesVersion, is_restored: bool) -> String {
+    let mut fixture = Fixture::create_with_rules(policy, Network::Sites, version);
     fixture.link_capacity_per_s = 100_000;
     fixture.get_overhead_us =
         |configuration| [9, 40, 3, 0, 7, 1, 5][configuration.protocol as usize] * 2_000;
@@ -34,9 +34,14 @@ fn run_golden_history(policy: Policy, is_restored: bool) -> String {
 #[test]
 fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
-    for is_restored in [false, true] {
-        let digests = policies.map(|policy| run_golden_history(policy, is_restored));
-        assert_eq!(digests, ["264276c2e2965593", "28e53a1d71fdd8da", "08e2be93ec58e35e"]);
+    for (version, expected) in [
+        (5, ["264276c2e2965593", "28e53a1d71fdd8da", "08e2be93ec58e35e"]),
+        (6, ["9e8a22ee717aa699", "3e74246b6821ef3f", "eb101516e5311b25"]),
+    ] {
+        for is_restored in [false, true] {
+            let digests = policies.map(|policy| run_golden_history(policy, version, is_restored));
+            assert_eq!(digests, expected, "rules version {version}");
+        }
     }
 }
 

@@ -71,6 +71,14 @@ impl Fixture {
         Self::from_cluster(create_cluster(policy, REPLICA_COUNT), network)
     }
 
+    pub fn create_with_rules(policy: Policy, network: Network, version: RulesVersion) -> Self {
+        let parameters = Parameters {
+            rules_version: Some(version),
+            ..Parameters::create_with_latest_rules(policy)
+        };
+        Self::from_cluster(create_cluster_with(parameters, REPLICA_COUNT), network)
+    }
+
     fn from_cluster(cluster: TestCluster, network: Network) -> Self {
         let learner = Learner::new(&cluster.genesis);
         Self {
