@@ -19,3 +19,6 @@ for 300 s, although it had two idle cores.
 Only the gain at 5 ms exceeds the noise. The cluster cost 53 core-hours. The simulated two-core hosts were not measured again.
 
 **Open.** The rest is not traced. The new release also encrypts, and writes its history twice.
+
+**No test shows it.** The simulator ran 31 members on `standard-frames.toml` at 60,000 transfers a second, scaled by 0.01, with a round trip of 5 ms. Over 6 s after a warm-up, p50 / p99 was 71 / 113 ms at f09f054,
+and 68 / 113 ms after rules version 6 was added (one run each). It has no cost for encryption and no competing threads. A test on real processes would assert on the machine's speed.

@@ -27,7 +27,11 @@ Five pairs of simultaneous runs, on a 32-core machine with a load average of 100
 
 ## Still open
 
-At e7544fb, on an otherwise idle machine, the script failed 2 of 4 runs. The longest stalls were 2, 4, 2 and 3 s. The cause is not traced, and no test in CI shows it.
+At e7544fb, on an otherwise idle machine, the script failed 2 of 4 runs. The longest stalls were 2, 4, 2 and 3 s. The cause was not traced.
 
 It did not recur on a Xeon of model 207, in two steps with f09f054 and one with the tick's second controller: only the first second of each saved under 1,500.
 In that second the verifier took up to twice the core thread's time. f09f054 had 6 and 5 view changes in its steps, and the newer build 1. With no stall to trace, the cause is still unknown.
+
+**The simulator shows such a stall** if execution is the limit. With seven members that each execute 14,000 requests a second, and a step from 4,200 to 142,500, no receipt came for 8.1 s.
+The lanes had admitted requests for seconds, and one block held 105,000 of them. Four similar runs had one to five consecutive seconds without a receipt. Whether the real stalls had this cause is unknown.
+`sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in virtual time, and is expected to fail.

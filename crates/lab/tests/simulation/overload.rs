@@ -103,8 +103,7 @@ fn run_overload(
             ("warm_up", 3, capacity / 2, keys),
             ("normal", 2, capacity / 2, keys),
             ("onset", 4, factor * capacity, keys),
-            // One block can hold 0.6 s of receipts, so a short phase would depend on where it ends.
-            ("overload", 12, factor * capacity, keys),
+            ("overload", 6, factor * capacity, keys),
             ("drain", 5, capacity / 2, keys),
             ("after", 2, capacity / 2, keys),
         ],
@@ -127,13 +126,13 @@ fn check_overload(hardware: Hardware, keys: &str, capacity: u32, factors: &[u32]
 
 #[test]
 fn overloaded_links_keep_their_throughput_and_recover() {
-    check_overload(create_hardware(), "rtt_ms = 30, bandwidth_mbit = 800", 1_950, &[2, 5]);
+    check_overload(create_hardware(), "rtt_ms = 30, bandwidth_mbit = 800", 2_350, &[2, 5]);
 }
 
 #[test]
 fn overloaded_interfaces_keep_their_throughput_and_recover() {
     let hardware = Hardware { packets_per_s: Some(145_000), ..create_hardware() };
-    check_overload(hardware, "rtt_ms = 30", 1_400, &[2, 5]);
+    check_overload(hardware, "rtt_ms = 30", 1_700, &[2, 5]);
 }
 
 #[test]
@@ -144,6 +143,25 @@ fn overloaded_executors_keep_their_throughput_and_recover() {
         [0, 1, 2].map(|offset| run_overload(create_hardware(), "rtt_ms = 30", 2_800, 2, offset));
     assert!(rates.iter().sum::<f64>() / 3.0 >= 0.93 * 2_800.0, "{rates:?}");
     assert!(rates.iter().all(|&rate| rate >= 0.9 * 2_800.0), "{rates:?}");
+}
+
+/// K23. The lanes admit seconds of work before the first refusal, and it executes as one block.
+#[test]
+#[should_panic(expected = "no receipt for")]
+fn sudden_tenfold_load_does_not_stop_receipts() {
+    // Each replica executes 285 requests a second.
+    let hardware = Hardware { core_count: 2, entry_cost_us: 70, ..create_hardware() };
+    let keys = "rtt_ms = 20";
+    let phases = [("normal", 4, 84, keys), ("step", 8, 2_850, keys), ("drain", 6, 84, keys)];
+    for seed in 1..=4 {
+        let mut plan = plan_phases(hardware, &phases);
+        plan.scenario.seed = seed;
+        let outcome = run_checked(&plan);
+        let gaps_ms = outcome.summary.phases.iter().map(|phase| phase.longest_gap_ms);
+        let gap_ms = gaps_ms.fold(0.0, f64::max);
+        let entry_count = outcome.chain.iter().map(|block| block.entries.len()).max();
+        assert!(gap_ms < 2_000.0, "no receipt for {gap_ms} ms; most entries: {entry_count:?}");
+    }
 }
 
 #[test]
