@@ -16,6 +16,8 @@ import wulan
 
 INITIAL_BALANCE = 100_000_000
 TEST_TIMEOUT_S = 120
+# With the default, replicas would stop repairing once the machine has less than 8 GiB free.
+RESERVE_OPTION = f"--reserve-bytes={128 << 20}"
 MODULE = os.environ.get("SOFTHSM2_MODULE", "/usr/lib/softhsm/libsofthsm2.so")
 PIN = "user-pin-7391"
 TOKEN_OPTIONS = ["--pkcs11-module", MODULE, "--pkcs11-token", "bank", "--pkcs11-label"]
@@ -121,6 +123,7 @@ class LocalCluster:
 def run_cluster(directory: Path, has_gateways: bool = False) -> Iterator[LocalCluster]:
     """Create or reopen a cluster, and yield it once it is ready."""
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", directory]
+    command.append(RESERVE_OPTION)
     if not has_gateways:
         command += ["--without-currency", "--without-gateways"]
     if "PYTEST_XDIST_WORKER" in os.environ and not (directory / "genesis.json").exists():

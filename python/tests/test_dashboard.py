@@ -9,10 +9,11 @@ import time
 
 import pytest
 from dashboard_browser import browser, fetch_json, open_page, pytestmark  # noqa: F401
-from local_cluster import wait_until
+from local_cluster import RESERVE_OPTION, wait_until
 from playwright.sync_api import expect
 
-# The warning depends on the disk of the machine that runs the tests.
+# These warnings depend on the machine that runs the tests.
+SPEED_PATTERN = r"(; its disk takes \d+ ms to sync)?(; its p99 is \d+ ms[^;]*)?"
 END_PATTERN = "(; disk space is low[^;]*)?$"
 TIME_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
 
@@ -45,7 +46,7 @@ class RunningTestnet:
 @pytest.fixture
 def testnet(request, tmp_path):
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", tmp_path]
-    command += ["--without-gateways"]
+    command += ["--without-gateways", RESERVE_OPTION]
     command += ["--policy", getattr(request, "param", "rotate")]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
@@ -59,7 +60,7 @@ def page(browser, testnet):  # noqa: F811
     with open_page(browser) as page:
         page.goto(testnet.url)
         expect(page.get_by_role("status")).to_have_text(
-            re.compile(f"^ready: it votes, and requests settle{END_PATTERN}")
+            re.compile(f"^ready: it votes, and requests settle{SPEED_PATTERN}{END_PATTERN}")
         )
         yield page
 
@@ -72,7 +73,8 @@ def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page)
     testnet.send_signal(signal.SIGKILL, 2, 3)
     expect(page.get_by_role("status")).to_have_text(
         re.compile(
-            rf"cluster has stalled, with no block for \d+ s; silent: bank-2, bank-3{END_PATTERN}"
+            rf"cluster has stalled, with no block for \d+ s{SPEED_PATTERN}"
+            f"; silent: bank-2, bank-3{END_PATTERN}"
         )
     )
     expect(page.locator("#members .bad")).to_have_text(["silent", "silent"])

@@ -111,6 +111,7 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         # Member 1 is no party. It has only the remittances that were forwarded to its lane.
         shares = b"".join(map(Path.read_bytes, cluster.get_home(1).glob("archive/*/*/*.share")))
         sharded = [name for name in cluster.payments[0] if ciphertexts[name] not in shares]
+        assert sharded, "member 1 has all 20 remittances whole"
         cluster.start_archives([1])
         cluster.wait_until("rows arrive", lambda: not restore_and_find_gap())
         assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]

@@ -20,6 +20,7 @@ mkdir -p archive && "$0" archive init --home . && exec "$0" archive --home .
 @pytest.mark.parametrize("remedy", ["pruning", "deletion"])
 def test_member_without_a_free_byte_recovers_in_the_same_process(tmp_path, remedy):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.use_default_reserve()
         home, binary = cluster.get_home(1), os.path.abspath(os.environ["WULAN_BINARY"])
         command = ["unshare", "--map-root-user", "--mount", "sh", "-c", START_SCRIPT, binary]
         with (home / "start.log").open("a") as log:
@@ -54,6 +55,7 @@ def test_member_without_a_free_byte_recovers_in_the_same_process(tmp_path, remed
 @pytest.mark.parametrize("remedy", ["proposal", "archives"])
 def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
     with Cluster(tmp_path, 4, "learned") as cluster:
+        cluster.use_default_reserve()
         binary = os.path.abspath(os.environ["WULAN_BINARY"])
         # The archive must see the replica's mount. It starts once the file `has-archive` exists.
         script = START_SCRIPT.replace("&& exec", f"|| exit; {ARCHIVE_SCRIPT} & exec")
@@ -94,7 +96,8 @@ def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
             )
 
         cluster.wait_until(
-            "full disks have ordered no block for 5 s after a request", have_blocks_stopped
+            "full disks have ordered no block for 5 s after a request, and report that",
+            lambda: have_blocks_stopped() and cluster.get_status(0)["stall_us"] > 5e6,
         )
         if remedy == "proposal":
             cluster.start_pruning("--waive-archives")

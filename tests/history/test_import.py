@@ -37,6 +37,9 @@ def test_imported_archive_has_all_that_the_old_one_has(tmp_path, version, bank):
     old_archive = (home / "archive").rename(home / "old-archive")
     old_files = read_files(old_archive)
     (home / "config.toml").write_text("")
+    # Only the sample of version 2 had pruned nothing.
+    gaps = run_command(home, "audit")["missing_heights"]
+    assert [run["start"] for run in gaps] == ([] if version == 2 else [1])
     expected = run_command(home, "audit", "--archive", old_archive)
     assert expected["status"] == "passed", expected
 
@@ -57,6 +60,8 @@ def test_imported_archive_has_all_that_the_old_one_has(tmp_path, version, bank):
     audit = run_command(home, "audit")
     assert [audit[key] for key in COMPARED_KEYS] == [expected[key] for key in COMPARED_KEYS], audit
     # That member had not fetched all of its remittances when the sample was taken.
-    assert audit["missing_own_request_count"] == ((version, bank) == (3, 2))
+    lacks_request = (version, bank) == (3, 2)
+    assert audit["missing_own_request_count"] == lacks_request
+    assert (audit["status"] == "passed") != lacks_request, audit
     for key in ("unchecked_request_count", "sharded_request_count"):
         assert audit[key] <= expected[key]

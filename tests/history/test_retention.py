@@ -28,7 +28,12 @@ def test_slow_payee_loses_no_remittance_to_pruning(tmp_path, rate, file_count, r
         cluster.write_config(1, replica={"history_fill_bytes_per_s": rate})
         cluster.start_members(cluster.members)
         cluster.start_pruning()
-        height = max(cluster.pay_transfers(0, 1, row_count, 50_000) for _ in range(file_count))
+        cluster.wait_for_full_margin()
+        for _ in range(file_count):
+            height = cluster.pay_transfers(0, 1, row_count, 50_000)
+            # The backlog of the cache must not lower the margin, even for a while.
+            health = cluster.get_status(0).get("member_health", [])
+            assert "missing_history" not in health, cluster.describe_members()
         cluster.wait_for_pruning(height)
         cluster.wait_for_full_margin()
         assert cluster.assert_payments(1) == file_count * row_count

@@ -39,6 +39,7 @@ class Run:
 def lab(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
     binary = os.environ.get("WULAN_BINARY") or pytest.fail("WULAN_BINARY must name `wulan`")
     arguments = [str(PACKAGE_DIRECTORY / "faults.toml"), "--policy=rotate"]
+    arguments.append(f"--set=storage.reserve_bytes={128 << 20}")
     arguments += [f"--set=parameters.{name}={value}" for name, value in PARAMETERS.items()]
     environment = os.environ | {"WULAN_LOG": "debug"}
     with start_lab(binary, tmp_path_factory.mktemp("outside"), arguments, environment) as lab:

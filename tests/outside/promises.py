@@ -69,6 +69,17 @@ def check_statements(history: History) -> Iterator[str]:
             )
 
 
+def is_feed_row(row: Row, bank: int) -> bool:
+    match row.entry.operation:
+        case Transfer(source, target):
+            return bank in (source.bank, target.bank)
+        case Proposal(Issue(account)):
+            return account.bank == bank
+        case Proposal(CloseDay()):
+            return True
+    return False
+
+
 def check_feeds(history: History) -> Iterator[str]:
     """A page with a valid proof has exactly the rows of the receipts, whoever sent it."""
     bank_rows: dict[int, set[Row]] = defaultdict(set)
@@ -77,6 +88,9 @@ def check_feeds(history: History) -> Iterator[str]:
     closes = {row for _, row in history.list_applied_actions(CloseDay)}
     for replica, bank, start, page in history.feed_reads:
         end = page.get_end()
+        for row in page.list_rows():
+            if not is_feed_row(row, bank):
+                yield f"replica {replica}'s feed of bank {bank} has the foreign {describe_row(row)}"
         # The other rows are the lab's load.
         own_rows = {row for row in page.list_rows() if row.entry.request_digest in history.requests}
         if own_rows != {row for row in bank_rows[bank] | closes if start <= row.position < end}:

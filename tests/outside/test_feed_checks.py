@@ -1,9 +1,11 @@
 """The checker rejects a feed's page that omits a row, and a running hash that lacks one."""
 
+import copy
 from dataclasses import replace
 
 from .feeds import find_page_error
 from .operations import Account, Transfer
+from .promises import check_feeds
 from .receipts import SETTLED, Position
 from .tampering import TamperedRun
 
@@ -25,3 +27,19 @@ def test_rejects_a_settlement_that_a_proven_page_lacks(tampered: TamperedRun) ->
     entry = tampered.append_request(Transfer(Account(bank, 0), Account(bank, 1), 1), SETTLED)
     tampered.append_receipt(entry, replace(tampered.create_next_header(), height=height))
     assert f"feed of bank {bank} differs" in tampered.find_violations("feeds")
+
+
+def test_rejects_a_row_of_other_banks_in_the_load(tampered: TamperedRun) -> None:
+    history = tampered.history
+    read, row = next(
+        (read, row)
+        for read in history.feed_reads
+        for row in read.page.list_rows()
+        if row.entry.request_digest not in history.requests
+    )
+    account = Account(read.bank ^ 1, 0)
+    row = replace(row, entry=replace(row.entry, operation=Transfer(account, account, 1)))
+    page = replace(read.page, blocks=(*read.page.blocks, (row,)))
+    forged_history = copy.copy(history)
+    forged_history.feed_reads = [read._replace(page=page)]
+    assert any("has the foreign" in message for message in check_feeds(forged_history))

@@ -11,6 +11,8 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// With the default, replicas would stop repairing once the machine has less than 8 GiB free.
+const RESERVE_OPTION: &str = "--set storage.reserve_bytes=134217728";
 
 /// A directory with a scenario of four replicas and little load.
 struct Lab(tempfile::TempDir);
@@ -55,7 +57,7 @@ impl Lab {
     }
 
     fn spawn_run(&self, name: &str, options: &str) -> Run {
-        self.spawn_command(name, &format!("run scenario.toml {options}"))
+        self.spawn_command(name, &format!("run scenario.toml {RESERVE_OPTION} {options}"))
     }
 
     fn read_summary(&self, name: &str) -> Value {
@@ -182,9 +184,9 @@ fn payees_answer_every_reservation_although_a_replica_crashes() {
     assert_eq!(phase["saved"], phase["offered"]);
 }
 
-#[test]
-fn back_office_closes_exports_and_audits_each_day_and_deletes_old_segments() {
-    let lab = Lab::new(25, r#"{ kind = "wipe", replicas = [1], at_s = 6, for_s = 1 }"#);
+/// Returns the days of a run with a back office.
+fn run_back_office(duration_s: u32) -> Vec<Value> {
+    let lab = Lab::new(duration_s, r#"{ kind = "wipe", replicas = [1], at_s = 6, for_s = 1 }"#);
     let path = lab.0.path().join("scenario.toml");
     let scenario = std::fs::read_to_string(&path).unwrap().replace("= 300", "= 1024");
     let back_office = "back_office = { retention_s = 1, day_s = 4 }\nworkload =";
@@ -193,13 +195,22 @@ fn back_office_closes_exports_and_audits_each_day_and_deletes_old_segments() {
     let summary = lab.read_summary("out");
     let days = summary["days"].as_array().unwrap();
     assert!(days.iter().all(|day| day["statement_row_count"].as_u64() > Some(0)), "{days:?}");
+    days.clone()
+}
+
+#[test]
+fn back_office_closes_exports_and_audits_each_day_and_deletes_old_segments() {
+    // The last closed day is kept, and a loaded machine skips the closes that it is late for.
+    let mut runs = [25, 100, 300].into_iter().map(run_back_office);
+    let days = runs.find(|days| days.len() >= 3).expect("no run closed three days");
     assert!(days.iter().any(|day| day["deleted_file_count"].as_u64() > Some(0)), "{days:?}");
 }
 
 #[test]
 fn hosts_merge_into_one_report_after_one_is_killed_and_resumed() {
     let lab = Lab::new(6, "");
-    let (options, _reservation) = create_host_options(3, 10);
+    // The delay is the timeout of the start-up, which is slow on a loaded machine.
+    let (options, _reservation) = create_host_options(3, 60);
     let spawn_host = |index, extra_options| {
         let options = format!("{options} --replica-hosts 2 --host-index {index} {extra_options}");
         lab.spawn_run(&format!("host{index}"), &options)
@@ -255,7 +266,7 @@ fn replica_that_exits_by_itself_fails_the_run_with_its_log() {
 fn invalid_arguments_and_a_missing_host_fail_clearly() {
     let lab = Lab::new(1, "");
     lab.spawn_run("out", "--set network.packet=1").assert_failure("unknown field `packet`");
-    let (options, _reservation) = create_host_options(4, 6);
+    let (options, _reservation) = create_host_options(4, 30);
     let mut run = lab.spawn_run("alone", &format!("{options} --host-index 0"));
     lab.spawn_run("out", &format!("{options} --host-index 4"))
         .assert_failure("--hosts has 4 entries");

@@ -1,4 +1,5 @@
-//! `scenarios/smoke.toml` with real processes. It has its own test binary, so that it runs alone.
+//! `scenarios/smoke.toml` with real processes. It runs alone: it has its own test binary, and
+//! `.config/nextest.toml` gives it every thread.
 
 use std::process::Command;
 
@@ -9,7 +10,13 @@ fn smoke_scenario_passes_with_every_request_saved() {
     let directory = tempfile::tempdir().unwrap();
     let scenario = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/smoke.toml");
     let output = Command::new(env!("CARGO_BIN_EXE_wulan"))
-        .args(["lab", "run", scenario, "--output-directory"])
+        .args([
+            "lab",
+            "run",
+            scenario,
+            "--set=storage.reserve_bytes=134217728",
+            "--output-directory",
+        ])
         .arg(directory.path())
         .output()
         .unwrap();

@@ -293,8 +293,8 @@ async fn net_positions_of_a_pruned_block_need_two_archives() {
 }
 
 /// The other replicas lag by one block in their first answers.
-#[tokio::test]
-async fn net_positions_include_the_latest_block_of_the_home_replica() {
+/// Returns `None` if the call took so long that the client may have stopped waiting.
+async fn read_positions_from_lagging_replicas() -> Option<QueryAnswer> {
     let has_answered = std::sync::Arc::new(std::sync::Mutex::new([true, false, false, false]));
     let keys = servers::start_servers(move |keyring, kind| {
         let index = usize::from(keyring.own_id);
@@ -309,8 +309,17 @@ async fn net_positions_include_the_latest_block_of_the_home_replica() {
     let started_at = std::time::Instant::now();
     let answer = create_client(&keys, TIMEOUT).read_net_positions(None).await.unwrap();
     // A faulty home replica can state any height, so the client waits for it for only 1 s.
-    let has_timed_out = started_at.elapsed() > Duration::from_secs(1);
-    assert!(has_timed_out || matches!(answer, QueryAnswer::NetPositions { height: 11, .. }));
+    (started_at.elapsed() <= Duration::from_secs(1)).then_some(answer)
+}
+
+#[tokio::test]
+async fn net_positions_include_the_latest_block_of_the_home_replica() {
+    for _ in 0..100 {
+        if let Some(answer) = read_positions_from_lagging_replicas().await {
+            return assert!(matches!(answer, QueryAnswer::NetPositions { height: 11, .. }));
+        }
+    }
+    panic!("each of 100 calls took over 1 s");
 }
 
 #[tokio::test]

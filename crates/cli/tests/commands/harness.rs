@@ -14,6 +14,8 @@ use wulan_client::{ClientOptions, RemittanceKeys};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_wulan");
 const TEST_TIMEOUT: Duration = Duration::from_secs(90);
+/// With the default, replicas would stop repairing once the machine has less than 8 GiB free.
+const RESERVE_BYTES: u64 = 128 << 20;
 
 /// A child in its own process group. Dropping it kills the child's children too.
 pub struct ProcessGroup(pub Child);
@@ -133,8 +135,10 @@ impl Testnet {
 
     pub fn start_with_options(directory: &Path, options: &str) -> Self {
         let base_port = crate::ports::reserve_ports(directory);
-        let arguments =
-            format!("testnet --directory . --base-port {base_port} --without-currency {options}");
+        let arguments = format!(
+            "testnet --directory . --base-port {base_port} --without-currency \
+             --reserve-bytes {RESERVE_BYTES} {options}"
+        );
         let mut command = create_command(directory, &arguments);
         let mut process = ProcessGroup::spawn_command(command.stdout(Stdio::piped()));
         let line =

@@ -5,7 +5,9 @@ use std::path::Path;
 
 use serde_json::{Value, json};
 
-use crate::harness::{Testnet, expect_error, run_wulan, submit_proposal, wait_until};
+use crate::harness::{
+    Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
+};
 
 const TRANSFER: &str = "transfer --from 0-1 --to 1-1";
 const OVERDRAFT: u64 = 1 << 40;
@@ -31,6 +33,23 @@ fn wait_for_expiry(path: &Path, bank: usize, table: &str) {
     });
 }
 
+/// Like [`run_wulan`], but returns `None` if the command was too late for its lifetime.
+fn run_within_lifetime(path: &Path, arguments: &str, expected_code: i32) -> Option<Value> {
+    let output = create_command(path, arguments).output().unwrap();
+    let text = String::from_utf8(output.stdout).unwrap();
+    let result: Value = serde_json::from_str(text.lines().last().unwrap()).unwrap();
+    if matches!(result["code"].as_str(), Some("payment_expired" | "return_window_ended")) {
+        return None;
+    }
+    assert_eq!(output.status.code(), Some(expected_code), "wulan {arguments}\n{text}");
+    Some(result)
+}
+
+/// Repeats `set_up` with new numbers for its references, since a loaded machine can miss a lifetime.
+fn retry_setup<T>(set_up: impl FnMut(u32) -> Option<T>) -> T {
+    (0..10).find_map(set_up).expect("each of 10 attempts missed its lifetime")
+}
+
 fn get_proof(result: Value) -> Value {
     assert!(result["receipt"]["proof"].is_object(), "{result}");
     result["receipt"]["proof"].clone()
@@ -41,40 +60,49 @@ fn an_expired_payment_gets_its_first_result_or_none() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = start_short_lifetimes(path);
-    let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
-    let pay = |reference, amount, expected_code| {
-        let terms = format!("--accepted-at {accepted_at} --final-rejection");
-        run_wulan(
-            path,
-            &format!("{TRANSFER} --amount {amount} --reference {reference} {terms}"),
-            expected_code,
-        )
-    };
     let payments = [("A", 5, 0), ("B", OVERDRAFT, 3), ("A", 6, 3)];
+    let format_payment = |reference: &str, amount: u64, number: u32, time: jiff::Timestamp| {
+        let terms = format!("--accepted-at {time} --final-rejection");
+        format!("{TRANSFER} --amount {amount} --reference {reference}{number} {terms}")
+    };
+    let (number, accepted_at, proofs) = retry_setup(|number| {
+        let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
+        let proofs = payments.iter().map(|&(reference, amount, code)| {
+            let command = format_payment(reference, amount, number, accepted_at);
+            run_within_lifetime(path, &command, code).map(get_proof)
+        });
+        Some((number, accepted_at, proofs.collect::<Option<Vec<_>>>()?))
+    });
+    let pay = |reference, amount, expected_code| {
+        run_wulan(path, &format_payment(reference, amount, number, accepted_at), expected_code)
+    };
     let pay_all =
         || payments.map(|(reference, amount, code)| get_proof(pay(reference, amount, code)));
     let look_up_all = || {
         [("A", 0), ("B", 3)].map(|(reference, code)| {
-            get_proof(run_wulan(path, &format!("lookup --reference {reference}"), code))
+            get_proof(run_wulan(path, &format!("lookup --reference {reference}{number}"), code))
         })
     };
-    let (proofs, balance) = (pay_all(), run_wulan(path, "balance 0-1", 0)["balance"].clone());
+    let balance = run_wulan(path, "balance 0-1", 0)["balance"].clone();
     assert_eq!(look_up_all(), proofs[..2]);
     wait_for_expiry(path, 0, "instant_references");
-    assert_eq!((&pay_all(), &look_up_all()[..]), (&proofs, &proofs[..2]));
+    assert_eq!((&pay_all()[..], &look_up_all()[..]), (&proofs[..], &proofs[..2]));
     for (reference, amount) in [("A", 7), ("C", 5)] {
         assert_eq!(pay(reference, amount, 5)["code"], "payment_expired");
     }
     let other_date = run_wulan(
         path,
         &format!(
-            "{TRANSFER} --amount 5 --reference A --accepted-at {}",
+            "{TRANSFER} --amount 5 --reference A{number} --accepted-at {}",
             accepted_at - jiff::SignedDuration::from_millis(1)
         ),
         5,
     );
     assert_eq!(other_date["code"], "payment_expired");
-    assert_eq!(run_wulan(path, "lookup --reference C", 5)["code"], "unused_reference");
+    assert_eq!(
+        run_wulan(path, &format!("lookup --reference C{number}"), 5)["code"],
+        "unused_reference"
+    );
     assert_eq!(run_wulan(path, "balance 0-1", 0)["balance"], balance);
 }
 
@@ -97,17 +125,23 @@ fn nothing_is_called_rejected_once_its_history_is_pruned() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = start_short_lifetimes(path);
-    let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
-    let transfer = format!("{TRANSFER} --amount 9 --reference A --accepted-at {accepted_at}");
-    let credit_return = "return --original-receipt credit.json --reason AC04 --reference R --key bank-1/terminal.key";
-    run_wulan(path, &format!("{transfer} --receipt credit.json"), 0);
-    let height =
-        run_wulan(path, credit_return, 0)["receipt"]["certificate"]["header"]["height"].as_u64();
+    let (transfer, credit_return, result) = retry_setup(|number| {
+        let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
+        let transfer =
+            format!("{TRANSFER} --amount 9 --reference A{number} --accepted-at {accepted_at}");
+        let credit_return = format!(
+            "return --original-receipt {number}.json --reason AC04 --reference R{number} --key bank-1/terminal.key"
+        );
+        run_within_lifetime(path, &format!("{transfer} --receipt {number}.json"), 0)?;
+        let result = run_within_lifetime(path, &credit_return, 0)?;
+        Some((transfer, credit_return, result))
+    });
+    let height = result["receipt"]["certificate"]["header"]["height"].as_u64();
     crate::history::prune_history(path, height.unwrap());
     wait_for_expiry(path, 0, "instant_references");
     wait_for_expiry(path, 1, "references");
     assert_eq!(run_wulan(path, &transfer, 5)["code"], "payment_expired");
-    assert_eq!(run_wulan(path, credit_return, 5)["code"], "return_window_ended");
+    assert_eq!(run_wulan(path, &credit_return, 5)["code"], "return_window_ended");
 }
 
 #[test]
@@ -115,13 +149,19 @@ fn a_late_return_is_rejected_only_if_the_history_shows_no_settlement() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = start_short_lifetimes(path);
-    run_wulan(path, &format!("{TRANSFER} --amount 9 --receipt credit.json"), 0);
-    let send_return = |reference, expected_code| {
-        let options =
-            "--original-receipt credit.json --reason AC04 --amount 1 --key bank-1/terminal.key";
-        run_wulan(path, &format!("return {options} --reference {reference}"), expected_code)
+    let format_return = |reference: &str, number: u32| {
+        let options = "--reason AC04 --amount 1 --key bank-1/terminal.key";
+        format!(
+            "return --original-receipt {number}.json {options} --reference {reference}-{number}"
+        )
     };
-    let proof = get_proof(send_return("R1", 0));
+    let (number, proof) = retry_setup(|number| {
+        run_wulan(path, &format!("{TRANSFER} --amount 9 --receipt {number}.json"), 0);
+        Some((number, get_proof(run_within_lifetime(path, &format_return("R1", number), 0)?)))
+    });
+    let send_return = |reference, expected_code| {
+        run_wulan(path, &format_return(reference, number), expected_code)
+    };
     wait_for_expiry(path, 1, "references");
     assert_eq!(get_proof(send_return("R1", 0)), proof);
     assert_eq!(send_return("R2", 3)["code"], "return_window_ended");

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod audit;
+mod block_secrets;
 mod business_day;
 mod deployment;
 mod feeds;

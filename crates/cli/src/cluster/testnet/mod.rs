@@ -56,6 +56,9 @@ pub struct TestnetArguments {
     /// terminals, dashboard and HTTP API [default: free ports]
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
+    /// The `storage.reserve_bytes` of a new cluster, for a disk with little free space
+    #[arg(long, value_name = "BYTES")]
+    reserve_bytes: Option<u64>,
     /// Also run each bank's archive [default: if it exists, or the genesis has a retention that needs it]
     #[arg(long)]
     archives: bool,
@@ -114,6 +117,7 @@ fn open_cluster(directory: &Path, arguments: &TestnetArguments) -> Result<Genesi
                 .or((!arguments.without_currency).then_some(DEFAULT_CURRENCY.parse()?)),
             retention,
             arguments.base_port,
+            arguments.reserve_bytes,
         )?;
         write_json_file(&genesis_path, &genesis)?;
     }
@@ -148,6 +152,7 @@ fn create_cluster(
     currency: Option<Currency>,
     retention: Option<wulan_types::RetentionPolicy>,
     base_port: Option<u16>,
+    reserve_bytes: Option<u64>,
 ) -> Result<Genesis> {
     ensure!(
         (MIN_REPLICAS..=MAX_REPLICAS).contains(&replica_count),
@@ -171,7 +176,7 @@ fn create_cluster(
         member.accounts.push(SAMPLE_ACCOUNTS);
         member.terminals.push(create_key_file(&home_directory.join("terminal.key"))?);
         members.push(member);
-        let config = NodeConfig {
+        let mut config = NodeConfig {
             peer_listen_address: peer,
             client_listen_address: client,
             operator_listen_address: operator,
@@ -181,6 +186,7 @@ fn create_cluster(
             max_reserved_memory_bytes: Some(0),
             ..NodeConfig::default()
         };
+        config.storage.reserve_bytes = reserve_bytes;
         homes.push((home_directory, secrets, config));
     }
     let parameters = Parameters {
