@@ -108,14 +108,22 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
 
         cluster.wait_until("the gap is known", restore_and_find_gap)
         cluster.expect_exit(5, 0, "find-payment", "--bank", 2, "--reference", "unused")
+
+        def list_lane_payments(member):
+            paths = cluster.get_home(member).glob("archive/*/*/*.share")
+            shares = b"".join(map(Path.read_bytes, paths))
+            return {name for name in cluster.payments[0] if ciphertexts[name] in shares}
+
         # Member 1 is no party. It has only the remittances that were forwarded to its lane.
-        shares = b"".join(map(Path.read_bytes, cluster.get_home(1).glob("archive/*/*/*.share")))
-        sharded = [name for name in cluster.payments[0] if ciphertexts[name] not in shares]
+        sharded = cluster.payments[0].keys() - list_lane_payments(1)
+        # A late request is batched again, and may then be needed from another lane's batch.
+        repeated = list_lane_payments(1) & (list_lane_payments(2) | list_lane_payments(3))
         assert sharded, "member 1 has all 20 remittances whole"
         cluster.start_archives([1])
         cluster.wait_until("rows arrive", lambda: not restore_and_find_gap())
         assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]
-        assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == len(sharded)
+        missing_count = cluster.expect_exit(5, 0, "audit")["missing_own_request_count"]
+        assert len(sharded) <= missing_count <= len(sharded) + len(repeated)
         cluster.start_archives([0, 3])
         cluster.wait_for_archive(height, 0)
         cluster.start_archives([2])

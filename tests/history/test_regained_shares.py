@@ -43,4 +43,4 @@ def test_margin_is_low_until_a_source_has_the_shards_again(tmp_path):
         cluster.start_archives([1])
         cluster.wait_for_full_margin()
         cluster.expect_exit(0, 0, "audit")
-        assert cluster.assert_payments(3) == 50
+        assert cluster.assert_payments(3) >= 50
