@@ -10,8 +10,8 @@ that exceeded 16 KiB, such as one with 24 receipts, and kept those that held the
 
 **Fix.** Replies use the `MemoryBudget` of the HTTP API, and are charged before they are queued. The budget now has holders: the core names the bank of each query's
 connection, and replays count apart. A full budget closes the slowest connection of the holder that has the most. If that is the asking bank, and none of its connections
-has been slow for 2 s, the answer becomes `busy`. Receipts are never refused. Sessions of the HTTP API have only that API's budget.
+has been slow for 2 s, the answer becomes `busy`. Receipts are never refused. The HTTP API's receipts count only against its own budget, in which answers have the same holders.
 
 **Cost.** A connection above 16 KiB takes a shared lock for each reply. While the budget is full, each large reply scans all such connections.
 
-**Test.** `unread_pages_stay_within_the_budget_and_yield_to_other_banks`.
+**Tests.** `unread_pages_stay_within_the_budget_and_yield_to_other_banks`, `bank_that_holds_the_most_yields_at_once_to_another`.

@@ -132,6 +132,12 @@ impl Reservation {
         self.budget.0.lock().set_size(self.id, byte_count);
     }
 
+    pub fn set_holder(&self, holder: Holder) {
+        if let Some(charge) = self.budget.0.lock().charges.get_mut(&self.id) {
+            charge.holder = holder;
+        }
+    }
+
     pub fn set_in_transit(&self, is_in_transit: bool) {
         if let Some(charge) = self.budget.0.lock().charges.get_mut(&self.id) {
             charge.transit_started_at = is_in_transit.then(Instant::now);
@@ -171,5 +177,23 @@ mod tests {
         reservations[0].force_resize(2 * CALL_BYTES);
         drop(reservations);
         assert_eq!(budget.0.lock().free_bytes, 300);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn bank_that_holds_the_most_yields_at_once_to_another() {
+        let budget = MemoryBudget::new(300, UNCHARGED_BYTES);
+        let calls = [3, 3, 3, 3, 1].map(|bank| {
+            let closure = CancellationToken::new();
+            let reservation = budget.create_reservation(None, closure.clone());
+            reservation
+                .set_holder(Some(Reader { bank: wulan_types::BankId(bank), is_repeat: false }));
+            (reservation.try_resize(CALL_BYTES), closure, reservation)
+        });
+        let results =
+            calls.each_ref().map(|(has_memory, closure, _)| (*has_memory, closure.is_cancelled()));
+        assert_eq!(
+            results,
+            [(true, true), (true, false), (true, false), (false, false), (true, false)]
+        );
     }
 }

@@ -7,7 +7,7 @@
 //! | `verify`, `verify-new`, `verify-suspect` | Signatures of batches and requests, in groups |
 //! | `port` | Terminals' datagrams, and the distribution of replies |
 //! | `client` | TLS connections of terminals, HTTP |
-//! | `job`, `job-read`, `job-archive`, `job-long`, `encode` | State transfer, terminals' reads of the disk and of the archive, snapshots, large messages |
+//! | `job`, `job-read`, `job-archive`, `job-pruned`, `job-long`, `encode` | State transfer, terminals' reads of the disk and of the archive, peers' reads of it, snapshots, large messages |
 //! | `operator`, `observer`, `signals` | The operator port; samples and rows of the timeline; SIGTERM and SIGHUP |
 //! | `archive` | Polls the status of the archive process |
 //! | `sampler`, `recorder`, `log` | Measurements for the core; metrics and the history file; standard error |

@@ -18,6 +18,8 @@ use crate::peers::Peers;
 use crate::process::{lower_thread_priority, spawn_thread, stop_after_failed_write, stop_process};
 
 const SHORT_JOB_THREADS: usize = 3;
+/// For peers' reads of pruned blocks, which must not delay the jobs that execution waits for.
+const PRUNED_JOB_THREADS: usize = 2;
 const CODING_JOB_THREADS: usize = 2;
 /// On a busy machine, snapshots and reads then get a third of the core thread's share.
 const BACKGROUND_NICENESS: i32 = 5;
@@ -34,6 +36,7 @@ pub(crate) struct JobQueues {
     long_jobs: Sender<Job>,
     read_jobs: Sender<Job>,
     archive_jobs: Sender<Job>,
+    pruned_jobs: Sender<Job>,
     coding_jobs: Sender<Job>,
 }
 
@@ -55,6 +58,7 @@ impl JobQueues {
             long_jobs: start_queue("job-long", 1, BACKGROUND_NICENESS)?,
             read_jobs: start_queue("job-read", DISK_READ_THREADS, BACKGROUND_NICENESS)?,
             archive_jobs: start_queue("job-archive", ARCHIVE_READ_THREADS, BACKGROUND_NICENESS)?,
+            pruned_jobs: start_queue("job-pruned", PRUNED_JOB_THREADS, BACKGROUND_NICENESS)?,
             coding_jobs: start_queue("job-coding", CODING_JOB_THREADS, 0)?,
         })
     }
@@ -64,6 +68,8 @@ impl JobQueues {
             &self.long_jobs
         } else if job.uses_archive() {
             &self.archive_jobs
+        } else if job.serves_pruned_blocks() {
+            &self.pruned_jobs
         } else if job.is_for_terminal() {
             &self.read_jobs
         } else if job.get_coded_request_count().is_some() {

@@ -43,6 +43,7 @@ pub(crate) enum Task {
         /// The index of `peer`, or [`NO_REPLICA`].
         member: ReplicaId,
         id: u64,
+        is_pruned: bool,
         request: TransferRequest,
         recent_blocks: RecentBlocks,
     },
@@ -115,6 +116,11 @@ impl Job {
         matches!(&self.0, Task::Read(read, _) if read.uses_archive)
     }
 
+    /// Returns whether the job is a peer's read that may wait for the archive.
+    pub fn serves_pruned_blocks(&self) -> bool {
+        matches!(self.0, Task::Serve { is_pruned: true, .. })
+    }
+
     /// Returns how many requests the job encodes or decodes, if it is such a job. A vote waits for
     /// it, so it must not queue behind the disk.
     pub fn get_coded_request_count(&self) -> Option<usize> {
@@ -140,7 +146,7 @@ impl Job {
             Task::SignHeaders(peer, request) => {
                 TaskResult::HeadersSigned(peer, request.sign_headers(store).unwrap_or_default())
             }
-            Task::Serve { peer, member, id, request, recent_blocks } => {
+            Task::Serve { peer, member, id, request, recent_blocks, .. } => {
                 let (response, byte_count) =
                     read_response(store, &recent_blocks, (peer, member), request);
                 TaskResult::Served { peer, id, response, byte_count }

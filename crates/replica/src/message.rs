@@ -208,6 +208,20 @@ pub enum TransferRequest {
     },
 }
 
+impl TransferRequest {
+    /// Returns whether it names a block below `watermark`, which only an archive may have.
+    pub(crate) fn names_pruned_block(&self, watermark: Height) -> bool {
+        match self {
+            Self::Metadata { first_height, .. } | Self::Headers { first_height, .. } => {
+                *first_height < watermark
+            }
+            Self::Batches(ids) => ids.iter().any(|&(height, _)| height < watermark),
+            Self::Payloads(keys) => keys.iter().any(|key| key.height < watermark),
+            Self::SnapshotCertificate | Self::Chunk { .. } | Self::SnapshotLease { .. } => false,
+        }
+    }
+}
+
 /// Names a payload of the block at `height`.
 #[derive(Debug, Clone, BorshSerialize, BorshDeserialize)]
 pub struct PayloadKey {

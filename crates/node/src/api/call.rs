@@ -85,7 +85,8 @@ impl Call {
         messages: Vec<ClientMessage>,
     ) -> Result<Vec<ApiResult>, HttpError> {
         reserve_memory(&self.reservation, self.body_bytes + messages.len() * RECEIPT_BYTES)?;
-        let replies = self.sessions.exchange_messages(messages, self.timeout).await;
+        let (replies, reader) = self.sessions.exchange_messages(messages, self.timeout).await;
+        self.reservation.set_holder(reader);
         Ok(replies.into_iter().map(ApiResult::from_reply).collect())
     }
 

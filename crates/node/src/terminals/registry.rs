@@ -10,7 +10,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use wulan_network::client_datagram::SessionId;
-use wulan_replica::{AdmissionState, ConnectionId, PortMonitor};
+use wulan_replica::{AdmissionState, ConnectionId, PortMonitor, Reader};
 use wulan_types::{
     ClientMessage, Committee, Digest, Micros, Notice, Query, Refusal, ServerMessage,
 };
@@ -96,14 +96,14 @@ impl SessionRegistry {
     }
 
     /// Verifies and submits `messages` as if one terminal had sent them, and returns the first reply
-    /// to each, or `None` after `timeout`. No reply is a `ShortReceipt`.
+    /// to each, or `None` after `timeout`. No reply is a `ShortReceipt`. Also returns the reader of a query.
     ///
     /// The caller bounds the number of messages. Dropping the future withdraws no request.
     pub async fn exchange_messages(
         &self,
         messages: Vec<ClientMessage>,
         timeout: Duration,
-    ) -> Vec<Option<ServerMessage>> {
+    ) -> (Vec<Option<ServerMessage>>, Option<Reader>) {
         let registration = self.register_local_session();
         let session = &registration.session;
         let mut replies = vec![None; messages.len()];
@@ -118,7 +118,7 @@ impl SessionRegistry {
                     indexes.entry(digest).or_default().push(index);
                     self.submit_message(session, message);
                 }
-                if indexes.is_empty() && unsent.len() == 0 {
+                if (indexes.is_empty() && unsent.len() == 0) || session.is_closed() {
                     return;
                 }
                 session.wait_for_change().await;
@@ -136,7 +136,7 @@ impl SessionRegistry {
             () = exchange => {}
             () = self.wait_for_timeout(timeout) => {}
         }
-        replies
+        (replies, session.get_reader())
     }
 
     /// Returns the reply to an unsigned `query`, which continues a signed one that has been answered.
@@ -156,8 +156,7 @@ impl SessionRegistry {
     }
 
     fn register_local_session(&self) -> Registration<'_> {
-        // The HTTP API's own budget covers its replies.
-        let session = self.create_session(None);
+        let session = self.create_session(true);
         self.table.lock().insert_local_session(session.clone());
         Registration { sessions: self, session }
     }
@@ -200,13 +199,19 @@ impl SessionRegistry {
         self.is_isolated.load(Relaxed)
     }
 
-    fn create_session(&self, outbox_budget: Option<MemoryBudget>) -> Arc<Session> {
+    fn create_session(&self, is_local: bool) -> Arc<Session> {
         let id = self.next_id.fetch_add(1, Relaxed);
-        Session::new(id, outbox_budget, self.activity.counters.clone(), self.monitor.clone())
+        Session::new(
+            id,
+            self.outbox_budget.clone(),
+            is_local,
+            self.activity.counters.clone(),
+            self.monitor.clone(),
+        )
     }
 
     pub(crate) fn register_connection(&self) -> Registration<'_> {
-        let session = self.create_session(Some(self.outbox_budget.clone()));
+        let session = self.create_session(false);
         self.table.lock().insert_connection(self.clock.get_time(), session.clone());
         Registration { sessions: self, session }
     }

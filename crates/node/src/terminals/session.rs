@@ -58,15 +58,17 @@ pub(crate) struct Session {
     invalid_count: AtomicU32,
     refusal_count: AtomicU32,
     pub(super) closure: CancellationToken,
-    /// `None` for a session of the HTTP API, which takes its replies at once.
-    outbox_budget: Option<MemoryBudget>,
+    outbox_budget: MemoryBudget,
+    /// Whether it is a call of the HTTP API, whose own budget has reserved the memory of its receipts.
+    is_local: bool,
     counters: Arc<Counters>,
 }
 
 impl Session {
     pub fn new(
         id: ConnectionId,
-        outbox_budget: Option<MemoryBudget>,
+        outbox_budget: MemoryBudget,
+        is_local: bool,
         counters: Arc<Counters>,
         monitor: Arc<Mutex<PortMonitor>>,
     ) -> Arc<Self> {
@@ -84,6 +86,7 @@ impl Session {
             refusal_count: AtomicU32::new(0),
             closure: CancellationToken::new(),
             outbox_budget,
+            is_local,
             counters,
         })
     }
@@ -167,6 +170,10 @@ impl Session {
         }
     }
 
+    pub(super) fn get_reader(&self) -> Option<Reader> {
+        self.outbox.lock().reader
+    }
+
     pub(super) fn set_reader(&self, reader: Reader) {
         self.outbox.lock().reader = Some(reader);
     }
@@ -178,7 +185,7 @@ impl Session {
             Delivery::Message(ServerMessage::Refusal { .. }) => false,
             Delivery::Message(ServerMessage::Answer {
                 answer: QueryAnswer::KeyChanges(_), ..
-            }) => self.outbox.lock().reader.is_some(),
+            }) => self.get_reader().is_some(),
             _ => true,
         }
     }
@@ -187,11 +194,14 @@ impl Session {
     /// does not fit its bank's share. Any other reply cannot be refused.
     fn reserve_memory(&self, outbox: &mut Outbox, delivery: &Delivery, byte_count: usize) -> bool {
         let total_bytes = outbox.byte_count + byte_count;
-        let budget = self.outbox_budget.as_ref().filter(|_| total_bytes > GUARANTEED_OUTBOX_BYTES);
-        let Some(budget) = budget else { return true };
+        let is_answer = matches!(delivery, Delivery::Message(ServerMessage::Answer { .. }));
+        if total_bytes <= GUARANTEED_OUTBOX_BYTES || (self.is_local && !is_answer) {
+            return true;
+        }
+        let budget = &self.outbox_budget;
         let reservation = (outbox.reservation)
             .get_or_insert_with(|| budget.create_reservation(outbox.reader, self.closure.clone()));
-        if matches!(delivery, Delivery::Message(ServerMessage::Answer { .. })) {
+        if is_answer {
             return reservation.try_resize(total_bytes);
         }
         reservation.resize_with_evictions(total_bytes);
@@ -203,7 +213,7 @@ impl Session {
     pub(super) fn push_stream_delivery(&self, delivery: Delivery) {
         let byte_count = delivery.estimate_bytes();
         let mut outbox = self.outbox.lock();
-        let is_full = self.outbox_budget.is_some() && outbox.byte_count > MAX_OUTBOX_BYTES;
+        let is_full = !self.is_local && outbox.byte_count > MAX_OUTBOX_BYTES;
         if is_full || self.is_closed() {
             return self.close_connection();
         }

@@ -286,7 +286,7 @@ async fn in_process_submissions_get_their_replies_in_order() {
         tokio::spawn(async move { sessions.exchange_messages(messages, TEST_TIMEOUT).await });
     let (id, request) = port.wait_for_requests(1).remove(0);
     port.send_receipts(id, 1, &[request]);
-    let replies = replies.await.unwrap();
+    let (replies, _) = replies.await.unwrap();
     let [
         Some(ServerMessage::Receipt(receipt)),
         Some(ServerMessage::Refusal { reason, .. }),

@@ -321,6 +321,7 @@ impl Replica {
         let sources = MemorySources {
             snapshot: self.snapshots.committed.as_deref(),
             recent_blocks: self.history.get_recent_blocks(),
+            watermark: self.executor.state.history.get_watermark(),
         };
         self.transfer_server.handle_request(&mut self.context, sources, node, id, request);
     }

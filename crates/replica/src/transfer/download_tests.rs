@@ -80,3 +80,18 @@ fn request_to_a_silent_peer_expires_whatever_the_round_trip_was() {
     assert_eq!(take_expired_requests(&mut context).len(), 1);
     assert!(context.fetches.list_in_flight().map(|request| request.peer).eq([2]));
 }
+
+#[test]
+fn request_for_a_pruned_block_gets_a_job_for_the_archive() {
+    for (first_height, is_pruned) in [(9, true), (10, false)] {
+        let (mut context, mut server) = (create_context(), super::TransferServer::default());
+        let recent_blocks = &Default::default();
+        let sources = super::MemorySources { snapshot: None, recent_blocks, watermark: 10 };
+        let request =
+            crate::TransferRequest::Metadata { first_height, count: 8, with_results: true };
+        context.now = wulan_types::SECOND;
+        server.handle_request(&mut context, sources, 1, 0, request);
+        let [crate::Action::Run(job)] = &context.actions[..] else { panic!("no job has started") };
+        assert_eq!(job.serves_pruned_blocks(), is_pruned);
+    }
+}

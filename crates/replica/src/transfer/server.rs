@@ -38,6 +38,8 @@ const RECENT_METADATA_COUNT: usize = 4_096;
 pub(crate) struct MemorySources<'a> {
     pub snapshot: Option<&'a SnapshotCertificate>,
     pub recent_blocks: &'a RecentBlocks,
+    /// A read of an earlier block may wait for the archive.
+    pub watermark: Height,
 }
 
 /// The latest certified blocks, in order.
@@ -221,6 +223,7 @@ impl TransferServer {
                     peer,
                     member: context.roster.find_member(peer).unwrap_or(NO_REPLICA),
                     id,
+                    is_pruned: request.names_pruned_block(sources.watermark),
                     request,
                     recent_blocks,
                 });
