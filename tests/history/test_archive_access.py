@@ -1,6 +1,10 @@
 """Who receives an archive's contents, and which names of a bucket it must tolerate."""
 
 import json
+import os
+import shutil
+import signal
+import subprocess
 import threading
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from urllib.parse import parse_qs, urlsplit
@@ -78,3 +82,44 @@ def test_bucket_on_loopback_is_reached_without_a_proxy_despite_a_foreign_key(
             monkeypatch.setenv(name, proxy.url)
         cluster.expect_exit(0, 0, "archive", "init")
         assert (list(bucket.objects), proxy.request_count) == (["/bucket/prefix/identity.json"], 0)
+
+
+def test_replaced_key_loses_its_open_connections_to_archives(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        old_home = shutil.copytree(cluster.get_home(3), tmp_path / "old-home")
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([0])
+        for _ in range(2):
+            cluster.wait_for_archive(cluster.pay_transfers(1, 2, 5, 1_000), 0)
+        command = [os.environ["WULAN_BINARY"], "archive", "restore", "--home", str(old_home)]
+        # The restore takes several seconds at this rate, and is paused on its open connection.
+        cluster.stop_archives([0], signal.SIGTERM)
+        cluster.write_config(0, archive={"served_bytes_per_s": 100_000})
+        cluster.start_archives([0])
+        cluster.wait_until(
+            "the replica reads it", lambda: cluster.get_status(0)["archive"]["is_available"]
+        )
+        cluster.wait_for_full_margin()
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as restore:
+            try:
+                cluster.wait_until(
+                    "the restore has begun",
+                    lambda: any(old_home.glob("archive/segments/*/*.blocks")) or restore.poll(),
+                )
+                restore.send_signal(signal.SIGSTOP)
+                key = tmp_path / "new.key"
+                cluster.submit_proposal("replace-keys", "--bank", 3, "--new-replica-key", key)
+                cluster.stop_replicas([3], signal.SIGTERM)
+                key.replace(cluster.get_home(3) / "replica.key")
+                cluster.start_replicas([3])
+                cluster.wait_until(
+                    "the key is retired", lambda: cluster.get_status(0)["confirmed_change_count"]
+                )
+                cluster.wait_for_archive(cluster.pay_transfers(1, 2, 1, 100), 0)
+                restore.send_signal(signal.SIGCONT)
+                restore.wait(60)
+            finally:
+                restore.kill()
+        reference = list(cluster.payments[1])[-1].encode()
+        paths = list(old_home.glob("archive/segments/*/*.blocks"))
+        assert not any(reference in path.read_bytes() for path in paths)

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from .cluster import Cluster
+from .cluster import Cluster, flip_byte
 
 
 def test_archive_with_a_gap_is_not_complete(tmp_path):
@@ -39,6 +39,41 @@ def test_outage_of_an_attesting_archive_lowers_the_margin_before_any_pruning(tmp
         )
         cluster.start_archives([3])
         cluster.wait_for_full_margin()
+
+
+def test_only_archive_of_waived_blocks_has_no_margin(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([0])
+        height = cluster.pay_transfers(1, 0, 1, 1_000)
+        cluster.wait_for_archive(height, 0)
+        cluster.start_pruning("--waive-archives")
+        cluster.wait_for_pruning(height)
+
+        def has_margins(expected):
+            statuses = map(cluster.get_status, cluster.members)
+            return [status["fault_margin"] for status in statuses] == expected
+
+        cluster.wait_until("only its margin is 0", lambda: has_margins([0, 1, 1, 1]))
+        cluster.start_archives([1])
+        cluster.pay_until("the margin is f", lambda: has_margins([1, 1, 1, 1]))
+
+
+def test_default_scrub_soon_finds_damage_in_a_small_history_and_its_states(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        height = cluster.pay_transfers(2, 3, 1, 1_000)
+        for _ in range(4):
+            cluster.wait_for_snapshot(0)
+        share = cluster.list_segment_files(0, "data", height)["share"]
+        state = min(cluster.get_home(0).glob("data/states/*"))
+        damaged_inode = share.stat().st_ino
+        flip_byte(share)
+        flip_byte(state, state.stat().st_size // 2)
+        cluster.wait_until("the share is replaced", lambda: share.stat().st_ino != damaged_inode)
+        cluster.wait_until("the state is deleted", lambda: not state.exists())
+        cluster.wait_for_full_margin()
+        cluster.expect_exit(0, 0, "audit")
 
 
 def test_cluster_continues_from_old_copies_once_the_markers_are_deleted(tmp_path):

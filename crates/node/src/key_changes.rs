@@ -40,6 +40,7 @@ impl KeyChangeHandler {
 
     /// Blocks for four syncs, which is rare enough for the core thread.
     pub fn store_history(&mut self, history: &Arc<KeyHistory>) {
+        self.storage.set_committee(history.get_committee().clone());
         // The wait may end between a failed write and a later read of this flag.
         let awaits_space = self.storage.awaits_space();
         let result = loop {

@@ -60,11 +60,12 @@ pub async fn read_peer_access<S: AsyncRead + AsyncWrite + Unpin>(
 pub async fn forward_peer(
     stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
     archive: Arc<LocalArchive>,
+    member: ReplicaId,
 ) -> io::Result<()> {
     let socket = tokio::task::spawn_blocking(move || archive.open_stream()).await??;
     socket.set_nonblocking(true)?;
     let mut socket = tokio::net::UnixStream::from_std(socket)?;
-    socket.write_all(&encode_frame(&Request::RestrictToPeer)?).await?;
+    socket.write_all(&encode_frame(&Request::RestrictToMember(member))?).await?;
     tokio::io::copy_bidirectional_with_sizes(stream, &mut socket, 1 << 10, 256 << 10).await?;
     Ok(())
 }

@@ -14,7 +14,7 @@ use wulan_types::{Digest, Height, MAX_REPLICAS, ReplicaId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_CONNECTIONS_PER_MEMBER: usize = 4;
-/// A member then connects again, so a retired key loses its access.
+/// A member then connects again, so a connection that has vanished frees its permit.
 const PEER_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
 
 pub(crate) struct ArchiveLink {
@@ -71,15 +71,25 @@ impl ArchiveLink {
         }
     }
 
-    /// Lets the archive of the authenticated `member` read the own one.
+    /// Lets the archive of the authenticated `member` read the own one, while `has_current_key` holds.
     pub async fn serve_member(
         &self,
         member: ReplicaId,
         stream: &mut (impl AsyncRead + AsyncWrite + Unpin),
+        has_current_key: impl Fn() -> bool,
     ) -> io::Result<()> {
         let _permit =
             self.peer_permits[usize::from(member)].try_acquire().map_err(io::Error::other)?;
-        let forwarding = forward_peer(stream, self.archive.clone());
-        tokio::time::timeout(PEER_CONNECTION_LIFETIME, forwarding).await?
+        let forwarding = forward_peer(stream, self.archive.clone(), member);
+        let retirement = async {
+            while has_current_key() {
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = retirement => Err(io::Error::other("the member's key has been replaced")),
+            result = tokio::time::timeout(PEER_CONNECTION_LIFETIME, forwarding) => result?,
+        }
     }
 }

@@ -149,7 +149,11 @@ impl ClientPort {
             let committee = self.sessions.get_committee();
             let authentication = Box::pin(read_peer_access(&mut stream, &committee));
             let member = self.limit_operation(session, authentication).await?;
-            let forwarding = Box::pin(self.archive.serve_member(member, &mut stream));
+            let index = usize::from(member);
+            let has_current_key =
+                || self.sessions.get_committee().keys.get(index) == committee.keys.get(index);
+            let forwarding =
+                Box::pin(self.archive.serve_member(member, &mut stream, has_current_key));
             return run_until_closure(session, forwarding).await;
         }
         if tls_session.alpn_protocol().is_some() {

@@ -523,8 +523,8 @@ async fn only_a_member_reaches_the_archive_and_only_for_reads() {
     assert!(find_segment("terminal", 1).await.unwrap().is_err());
     let lookup = find_segment("signing", 2);
     let (mut socket, _) = timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap();
-    let (restriction, request) = ((1u32, 3u8), (9u32, 0u8, 2u64));
-    let mut received = [0; 18];
+    let (restriction, request) = ((3u32, 6u8, 1u16), (9u32, 0u8, 2u64));
+    let mut received = [0; 20];
     socket.read_exact(&mut received).await.unwrap();
     assert_eq!(received[..], encode(&(restriction, request)));
     socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();

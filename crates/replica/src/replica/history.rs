@@ -1,9 +1,9 @@
 //! Connects the history to the replicated state, the lanes and the status.
 
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Height, HeightRange, Threshold};
+use wulan_types::{Height, HeightRange, ReplicaId, Threshold};
 
-use crate::{HistoryStatus, Replica, ReplicaState};
+use crate::{HistoryStatus, MemberHealth, Replica, ReplicaState};
 
 /// The most gaps that a status lists.
 const MAX_LISTED_GAPS: usize = 16;
@@ -87,6 +87,18 @@ impl Replica {
     /// Returns whether only a newer snapshot lets the own disk prune up to the watermark.
     pub(super) fn is_pruning_blocked(&self) -> bool {
         self.executor.state.history.get_watermark() > self.snapshots.get_height() + 1
+    }
+
+    /// Counts the healthy peers with an archive, if the own one has blocks that were pruned under a
+    /// waiver. Only archives copy those. A member without such blocks keeps its margin.
+    pub(super) fn count_other_archives(&self, member_health: &[MemberHealth]) -> Option<i64> {
+        let (context, state) = (&self.context, &self.executor.state.history);
+        let is_copy = |&id: &ReplicaId| {
+            state.has_archive(id)
+                && member_health.get(usize::from(id)) == Some(&MemberHealth::Healthy)
+        };
+        (state.has_waived_height(&context.environment.archived_heights))
+            .then(|| context.keyring.get_peers().filter(is_copy).count() as i64)
     }
 
     pub(super) fn create_history_status(&self) -> HistoryStatus {

@@ -96,6 +96,8 @@ impl Replica {
             false => self.health.find_problem(&inputs, now),
         };
         let mut fault_margin = self.health.compute_fault_margin(&inputs, &member_health);
+        fault_margin =
+            fault_margin.min(self.count_other_archives(&member_health).unwrap_or(i64::MAX));
         // A problem that is not this replica's own fault is the cluster's.
         if problem.is_some()
             && matches!(

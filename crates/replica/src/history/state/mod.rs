@@ -148,6 +148,17 @@ impl HistoryState {
         self.members.get(usize::from(member)).is_some_and(|own| own.has_archive)
     }
 
+    /// Returns whether one of `heights` was pruned without the attestation of a quorum.
+    pub fn has_waived_height(&self, heights: &[RangeInclusive<Height>]) -> bool {
+        let mut waived =
+            RangeInclusiveSet::from_iter(heights.iter().filter(|run| !run.is_empty()).cloned());
+        waived.remove(self.watermark..=Height::MAX);
+        for range in self.archived_ranges.iter().chain(&self.excluded_ranges) {
+            waived.remove(range.get_heights());
+        }
+        !waived.is_empty()
+    }
+
     /// Returns the pruned heights that the archive of `member` has to store.
     pub fn list_archive_only_heights(&self, member: ReplicaId) -> RangeInclusiveSet<Height> {
         let ranges = self.archived_ranges.iter().filter(|_| self.has_archive(member));
