@@ -8,6 +8,6 @@
 
 **Fix.** A pending gap below an archived height gives 5, after 2 s for uploads in progress. Heights below `start_height` are fetched if a peer has them, and both commands report those that the own replica requires.
 
-**Cost.** With `start_height`, the peers are asked once a minute, and the archive may gain older blocks than before.
+**Cost.** With `start_height`, the peers are asked at intervals that double up to a day, and the archive may gain older blocks than before.
 
 **Tests.** `test_archive_with_a_gap_is_not_complete` and `blocks_below_the_start_height_are_fetched_but_not_reported`.

@@ -53,6 +53,22 @@ def test_copy_of_an_archive_needs_no_block_below_its_start_height(tmp_path):
             cluster.expect_exit(expected_code, 0, "audit", "--archive", copy)
 
 
+def test_excluded_blocks_are_not_missing(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.start_pruning("--waive-archives")
+        cluster.wait_for_pruning(cluster.pay_transfers(2, 3, 1, 100))
+        cluster.set_retention("--forever")
+        for _ in range(2):
+            cluster.wait_for_snapshot(0)
+        last_height = cluster.get_watermark(0) - 1
+        for first_height, expected_code in [(2, 5), (1, 0)]:
+            cluster.submit_proposal("exclude-history", f"{first_height}-{last_height}")
+            cluster.wait_for_snapshot(0)
+            audit = cluster.expect_exit(expected_code, 0, "audit")
+            assert audit["excluded_heights"] == [{"start": first_height, "end": last_height}]
+
+
 def test_audit_reports_damaged_and_lost_files_although_another_copy_is_intact(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:coded") as cluster:
         cluster.start_members(cluster.members)

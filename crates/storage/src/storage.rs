@@ -35,7 +35,7 @@ pub struct Storage {
     pub(crate) sealer: Arc<Mutex<Sealer>>,
     pub(crate) snapshots: Snapshots,
     pub(crate) maintenance: Maintenance,
-    chunks: Arc<ChunkStore>,
+    pub(crate) chunks: Arc<ChunkStore>,
     checkpoints: CheckpointFiles,
     lock_file: Box<dyn File>,
 }
@@ -181,7 +181,11 @@ impl HistoryStore for Storage {
 
     fn list_gaps(&self) -> HistoryGaps {
         let can_store = self.can_grow();
-        HistoryGaps { can_store, ..self.history.list_gaps() }
+        let mut gaps = HistoryGaps { can_store, ..self.history.list_gaps() };
+        // The member must not count as healthy, since no peer could fetch its snapshot.
+        let snapshot_height = self.manifest.get_manifest().get_snapshot_height();
+        gaps.is_checked &= !self.chunks.is_snapshot_damaged(snapshot_height);
+        gaps
     }
 
     fn store_blocks(&self, blocks: Vec<StoredBlock>) -> io::Result<bool> {

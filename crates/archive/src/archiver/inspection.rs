@@ -15,7 +15,7 @@ use wulan_types::{CertifiedChange, Digest, Height};
 use super::Archiver;
 use super::watched_source::WatchedSource;
 use crate::SegmentCatalog;
-use crate::assembly::{Assembler, RemittanceCollector};
+use crate::assembly::{Assembler, RemittanceCollector, lacks_partial_payloads};
 use crate::remote::Service;
 use crate::store::{Completeness, SEGMENT_FILES};
 
@@ -33,6 +33,7 @@ struct Verification {
     has_remittances: bool,
     /// Whether the last block has a certificate that no holder of retired keys can make.
     has_unforgeable_end: bool,
+    lacks_payloads: bool,
     unreadable_files: BTreeSet<SegmentFile>,
 }
 
@@ -65,12 +66,14 @@ impl Archiver {
         let history = self.merge_key_history(&self.member.read_key_history()?)?;
         let (mut changes, mut incomplete_blocks) = (Vec::new(), Vec::new());
         let (committee, mut has_unforgeable_end) = (history.get_committee(), false);
+        let mut lacks_payloads = false;
         let mut visit_block = |stored: &StoredBlock| {
             changes.extend(CertifiedChange::from_block(&stored.block, &stored.certificate));
             let remittances = RemittanceCollector::from_stored_block(stored, identity.bank);
             if remittances.count_missing_requests() > 0 {
                 incomplete_blocks.push((stored.get_height(), remittances));
             }
+            lacks_payloads |= stored.batches.iter().any(|batch| lacks_partial_payloads(batch));
             has_unforgeable_end = stored.get_height() == segment.last_height
                 && stored.certificate.is_unforgeable(committee);
         };
@@ -93,7 +96,13 @@ impl Archiver {
         });
         let mut unreadable_files = source.list_unreadable_files();
         unreadable_files.retain(|file| report.damaged_files.contains_key(file));
-        Ok(Verification { report, has_remittances, has_unforgeable_end, unreadable_files })
+        Ok(Verification {
+            report,
+            has_remittances,
+            has_unforgeable_end,
+            lacks_payloads,
+            unreadable_files,
+        })
     }
 
     /// Returns the proven digest of the segment's last header, if a source proves one.
@@ -118,8 +127,13 @@ impl Archiver {
             self.confirm_identity()?;
             verification = self.verify_files(segment)?;
         }
-        let Verification { mut report, has_remittances, has_unforgeable_end, unreadable_files } =
-            verification;
+        let Verification {
+            mut report,
+            has_remittances,
+            has_unforgeable_end,
+            lacks_payloads,
+            unreadable_files,
+        } = verification;
         let id = report.description.map(|description| description.id);
         let is_current = segment.last_height > self.state.lock().last_change_height;
         let proven_id = match has_unforgeable_end || is_current || id.is_none() {
@@ -133,8 +147,10 @@ impl Archiver {
         }
         let is_damaged = |file| report.damaged_files.contains_key(&file);
         let is_lost = proven_id.is_none() || SegmentFile::REQUIRED.into_iter().any(is_damaged);
+        // Once a block is pruned, its `partial` payloads may exist nowhere.
+        let is_retained = segment.last_height >= self.state.lock().watermark;
         let completeness = (!is_lost).then(|| {
-            if !report.missing_shares.is_empty() {
+            if !report.missing_shares.is_empty() || (lacks_payloads && is_retained) {
                 Completeness::Blocks
             } else if !has_remittances || is_damaged(SegmentFile::Remittances) {
                 Completeness::Share
@@ -155,6 +171,10 @@ impl Archiver {
         } else if !is_lost {
             state.inventory.proven_heights.insert(heights);
         }
+        match lacks_payloads {
+            true => state.segments_without_payloads.insert(segment),
+            false => state.segments_without_payloads.remove(&segment),
+        };
         match unreadable_files.is_empty() {
             true => _ = state.unreadable_since.remove(&segment),
             false => _ = state.unreadable_since.entry(segment).or_insert_with(Instant::now),

@@ -1,6 +1,7 @@
 //! The archive process. Four threads share one state: they watch the location, upload sealed
 //! segments, look for losses, and repair them. So a long restore delays no attestation.
 
+mod divergence;
 mod inspection;
 mod repair;
 mod scrub;
@@ -73,6 +74,8 @@ impl ArchiveProcess {
             tracing::warn!(%error, "cannot read the inventory");
             std::thread::sleep(MONITOR_INTERVAL);
         }
+        // The upload reports the error.
+        _ = archiver.compare_with_ledger(&archiver.member.open_history().unwrap_or_default());
         // The object store creates files with the umask's mode, so the directory must protect them.
         if let Some(directory) = config.get_directory() {
             wulan_storage::file_system::restrict_permissions(directory);
@@ -111,6 +114,8 @@ struct Archiver {
     height_locks: HeightLocks,
     inventory_lock: Mutex<()>,
     space_lock: Mutex<()>,
+    /// The latest header that the archive and the data directory were found to share.
+    shared_header: Mutex<Option<wulan_types::Digest>>,
     unreadable_timeout: Duration,
     started_at: SystemTime,
 }
@@ -144,6 +149,7 @@ impl Archiver {
             height_locks: HeightLocks::default(),
             inventory_lock: Mutex::default(),
             space_lock: Mutex::default(),
+            shared_header: Mutex::default(),
             unreadable_timeout: UNREADABLE_TIMEOUT,
             started_at: SystemTime::now(),
         })
@@ -209,7 +215,11 @@ impl Archiver {
         let _guard = self.inventory_lock.lock();
         let (stored, mut state) = (self.read_inventory()?, self.state.lock());
         match &stored {
-            Some(stored) => state.record_stored_inventory(stored.clone()),
+            Some(stored) if state.saved_inventory.as_ref() != Some(stored) => {
+                state.record_stored_inventory(stored.clone());
+                *self.shared_header.lock() = None;
+            }
+            Some(_) => {}
             None => state.listed_heights.clear(),
         }
         state.confirmed_at = Some(Instant::now());
@@ -265,7 +275,8 @@ impl Archiver {
 
 impl Service for Archiver {
     fn get_store(&self) -> io::Result<&ArchiveStore> {
-        let is_available = self.state.lock().is_available();
+        let state = self.state.lock();
+        let is_available = state.is_available() && state.diverged_height.is_none();
         is_available.then_some(&self.store).ok_or(io::Error::other("the archive is unavailable"))
     }
 

@@ -21,8 +21,9 @@ const UNSEALED_TIMEOUT: Duration = Duration::from_secs(600);
 /// The time that a peer may take without supplying verified data. One that exceeds the first may be
 /// the only source, so it gets the second if anything is still lacking.
 const PEER_TIMEOUTS: [Duration; 2] = [Duration::from_secs(10), Duration::from_secs(60)];
-/// How often the peers are asked for the heights below `start_height`.
-const OPTIONAL_INTERVAL: Duration = Duration::from_secs(60);
+/// The interval at which the peers are asked for the optional heights doubles within these bounds.
+const MIN_OPTIONAL_INTERVAL: Duration = Duration::from_secs(2);
+const MAX_OPTIONAL_INTERVAL: Duration = Duration::from_secs(86_400);
 /// Leaves room for sums of heights.
 const MAX_HEIGHT: Height = Height::MAX / 2;
 
@@ -32,6 +33,7 @@ pub(super) struct RepairSchedule {
     failed_heights: HeightSet,
     finished_at: Instant,
     next_optional_pass_at: Instant,
+    optional_interval: Duration,
     /// The heights that waited for their upload at `pending_since`.
     pending_heights: HeightSet,
     pending_since: Instant,
@@ -47,6 +49,7 @@ impl RepairSchedule {
             failed_heights: HeightSet::new(),
             finished_at: now,
             next_optional_pass_at: now,
+            optional_interval: MIN_OPTIONAL_INTERVAL,
             pending_heights: HeightSet::new(),
             pending_since: now,
             error: None,
@@ -82,8 +85,11 @@ impl RepairSchedule {
             (skipped, self.pending_since) = (subtract_heights(skipped, &overdue), started_at);
         }
         let mut heights = subtract_heights(incomplete, &skipped);
-        if started_at >= self.next_optional_pass_at && !optional.is_empty() {
-            self.next_optional_pass_at = started_at + OPTIONAL_INTERVAL;
+        if optional.is_empty() {
+            self.optional_interval = MIN_OPTIONAL_INTERVAL;
+        } else if started_at >= self.next_optional_pass_at {
+            self.next_optional_pass_at = started_at + self.optional_interval;
+            self.optional_interval = MAX_OPTIONAL_INTERVAL.min(2 * self.optional_interval);
             heights.extend(optional);
         }
         if heights.is_empty() {
@@ -127,6 +133,7 @@ impl Archiver {
         heights: &HeightSet,
         peer_timeout: Duration,
     ) -> Result<(Result<usize>, bool)> {
+        self.compare_with_ledger(&self.member.open_history().unwrap_or_default())?;
         let mut assembler = self.create_local_assembler()?;
         let change_count = assembler.key_history.get_change_count();
         let catalogs = self.member.connect_to_peers(&assembler.key_history)?;
@@ -134,6 +141,7 @@ impl Archiver {
         let runs = heights.iter().map(|run| self.archive_heights(&mut assembler, run.clone()));
         let mut results = Vec::from_iter(runs);
         let mut suspects = self.store.known_segments.lock().list_suspects();
+        suspects.extend(&self.state.lock().segments_without_payloads);
         suspects.retain(|segment| heights.overlaps(&segment.get_heights()));
         for segment in suspects {
             self.confirm_identity()?;

@@ -60,7 +60,8 @@ impl Archiver {
         let Inspection { completeness, damaged_files, unreadable_files } =
             self.inspect_segment(assembler, segment)?;
         self.update_assembler(assembler)?;
-        if completeness == Some(Completeness::Remittances) {
+        let lacks_payloads = self.state.lock().segments_without_payloads.contains(&segment);
+        if completeness == Some(Completeness::Remittances) && !lacks_payloads {
             return Ok(());
         }
         let heights = segment.get_heights();

@@ -1,6 +1,6 @@
 //! What the archiver's threads know, and the status that follows from it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use rangemap::RangeInclusiveMap;
@@ -40,6 +40,12 @@ pub(super) struct State {
     /// The highest block that is known to belong in the archive.
     pub last_height: Height,
     pub start_height: Height,
+    /// The data directory's.
+    pub watermark: Height,
+    /// Those with a `partial` batch whose full form no source has supplied.
+    pub segments_without_payloads: BTreeSet<Segment>,
+    /// A height at which the data directory has another block than the archive.
+    pub diverged_height: Option<Height>,
     /// The block with the latest key change. Only current keys can certify a later one.
     pub last_change_height: Height,
     /// When each height that the inventory had was found to be lost.
@@ -67,8 +73,15 @@ impl State {
         self.confirmed_at.is_some_and(|time| time.elapsed() < MAX_CONFIRMATION_AGE)
     }
 
+    pub fn describe_divergence(&self) -> Option<String> {
+        self.diverged_height.map(|height| format!(
+            "the archive has another block {height} than the data directory, as after a continuation from old copies; keep it elsewhere, and create a new one with `wulan archive init`"
+        ))
+    }
+
     pub fn record_local_history(&mut self, local: &LocalHistory) {
         let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
+        self.watermark = local.watermark;
         self.retained_heights = create_set(local.watermark.max(1)..=sealed_height);
         self.last_height =
             self.last_height.max(sealed_height).max(local.watermark.saturating_sub(1));
@@ -78,9 +91,6 @@ impl State {
     /// volume was replaced, and only what both records agree on counts as verified.
     pub fn record_stored_inventory(&mut self, mut stored: Inventory) {
         let saved = self.saved_inventory.replace(stored.clone());
-        if saved.as_ref() == Some(&stored) {
-            return;
-        }
         let current = create_set(self.last_change_height + 1..=Height::MAX);
         stored.proven_heights.extend(&stored.select_heights(|_| true) & &current);
         if saved.is_some() {
@@ -161,10 +171,13 @@ impl State {
         subtract_heights(self.inventory.select_heights(|_| true), &self.inventory.proven_heights)
     }
 
-    /// Lists the heights below `start_height` that the archive lacks. A peer may have some.
+    /// Lists the heights of which a peer may have more, and which are not reported: those below
+    /// `start_height`, and those without the payloads of a `partial` batch.
     pub fn list_optional_heights(&self) -> HeightSet {
         let heights = create_set(1..=self.last_height.min(self.start_height - 1));
-        subtract_heights(heights, &self.inventory.select_heights(|_| true))
+        let mut heights = subtract_heights(heights, &self.inventory.select_heights(|_| true));
+        heights.extend(self.segments_without_payloads.iter().map(Segment::get_heights));
+        heights
     }
 
     pub fn create_status(&self, unix_time_s: u64) -> ArchiveStatus {
@@ -176,11 +189,12 @@ impl State {
         };
         let verified = inventory.select_heights(|level| level >= Completeness::Share);
         let absent = self.list_heights_below(Completeness::Blocks);
-        let is_available = self.is_available();
+        let is_available = self.is_available() && self.diverged_height.is_none();
         let scrubbed_at = inventory.previous_scrub_started_at.or(inventory.scrub_started_at);
         ArchiveStatus {
             is_available,
-            error: (self.errors.values().next().cloned())
+            error: (self.describe_divergence())
+                .or_else(|| self.errors.values().next().cloned())
                 .or_else(|| (!is_available).then(|| "the location does not answer".into())),
             archived_heights: match is_available {
                 true => list_runs(&(&verified & &self.listed_heights) & &inventory.proven_heights),

@@ -17,6 +17,7 @@ impl Archiver {
         let started_at = Instant::now();
         let local = self.member.open_history()?;
         let delay = POLL_INTERVAL.max(started_at.elapsed() * LISTING_TIME_DIVISOR);
+        self.compare_with_ledger(&local)?;
         let mut state = self.state.lock();
         state.record_local_history(&local);
         let pending = state.list_heights_to_upload();

@@ -52,6 +52,12 @@ fn allow_loss<T>(result: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
     }
 }
 
+/// Returns whether `batch` is `partial`, and lacks its payloads. Few members hold those, and a quorum
+/// may include only three of them, so every archive takes the full form.
+pub(crate) fn lacks_partial_payloads(batch: &Batch) -> bool {
+    batch.is_partial() && !batch.is_full()
+}
+
 /// Returns whether the distinct `forms` of a batch yield all of its requests.
 fn is_decodable(forms: &[Arc<Batch>]) -> bool {
     let shard_count = forms.iter().filter(|form| !form.is_compact()).count();
@@ -114,14 +120,18 @@ impl BlockSources<'_> {
         let (mut forms, mut own_share) = (Vec::<Arc<Batch>>::new(), None);
         self.find_value(|reader, origin| {
             let form = reader.read_batch(height, id)?;
-            if origin != Origin::Peer && form.contains_share(member) {
+            if form.is_partial() && form.is_full() {
+                own_share = Some((form.clone(), origin != Origin::Archive));
+            } else if origin != Origin::Peer && form.contains_share(member) {
                 own_share.get_or_insert((form.clone(), origin != Origin::Archive));
             }
             if forms.iter().all(|known| known.get_form() != form.get_form()) {
                 forms.push(form.clone());
             }
             let is_sufficient = is_decodable(&forms)
-                || (own_share.is_some() && remittances.list_missing_indexes(&form).is_empty());
+                || (own_share.is_some()
+                    && !form.is_partial()
+                    && remittances.list_missing_indexes(&form).is_empty());
             Ok(is_sufficient.then_some(()))
         })?;
         let Some(first_form) = forms.first().cloned() else { return Ok(None) };

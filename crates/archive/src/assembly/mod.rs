@@ -17,6 +17,7 @@ use wulan_storage::history::{
 };
 use wulan_types::{CertifiedChange, Height, KeyHistory, ReplicaId, Threshold};
 
+pub(crate) use self::block::lacks_partial_payloads;
 use self::block::{BlockSources, FoundBlock};
 pub(crate) use self::peers::Peers;
 use self::proofs::HeaderProofs;
@@ -178,7 +179,10 @@ impl Assembler {
             let mut sources = self.select_sources(height, archived, copies);
             let Some(assembled) = sources.assemble_block(found)? else { break };
             let stored = assembled.stored;
-            has_shares &= stored.batches.iter().all(|batch| batch.contains_share(self.member));
+            has_shares &= stored
+                .batches
+                .iter()
+                .all(|batch| batch.contains_share(self.member) && !lacks_partial_payloads(batch));
             has_remittances &= assembled.has_remittances;
             writer.append_block(&stored)?;
             if let Some(change) = CertifiedChange::from_block(&stored.block, &stored.certificate) {

@@ -151,6 +151,7 @@ fn an_observer_of_coded_batches_takes_snapshots_and_decodes_remittances() {
     let feed = "feed 1 --key bank-1/terminal.key --observer node-9/node.json";
     assert_eq!(list_remittances(path, feed), [text.clone(), text]);
     assert_eq!(run_wulan(path, "status --home node-9", 0)["history"]["missing_share_count"], 0);
+    std::fs::remove_file(path.join("node-9/replica.key")).unwrap();
     run_wulan(path, "audit --home node-9", 0);
 }
 

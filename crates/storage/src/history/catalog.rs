@@ -25,7 +25,7 @@ pub struct HistoryGaps {
     pub damaged: RangeInclusiveSet<Height>,
     /// Readable blocks with a batch that is not stored in its assigned form.
     pub missing_shares: RangeInclusiveSet<Height>,
-    /// False after a start, until the footer of every file has been read.
+    /// False after a start, until the footer of every file has been read, and while the snapshot is damaged.
     pub is_checked: bool,
     /// Whether the disk has space for repairs.
     pub can_store: bool,

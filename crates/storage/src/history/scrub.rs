@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Committee, Height, Micros, SECOND};
+use wulan_types::{Committee, Digest, Height, Micros, SECOND};
 
 use super::files::FilePair;
 use super::local::History;
@@ -12,7 +12,7 @@ use super::reader::HistoryReader;
 use super::segment::SegmentVerifier;
 use super::stored_block::VerificationDepth;
 use crate::manifest::{ManifestFile, ScrubProgress};
-use crate::snapshots::{list_chain_states, scrub_chain_state};
+use crate::snapshots::{ChunkStore, list_chain_states, scrub_chain_state};
 
 /// A small history is read faster, and more often, than the period demands.
 const MIN_BYTES_PER_S: u64 = 10_000_000;
@@ -24,6 +24,8 @@ const MAX_PASS_INTERVAL: Micros = 3_600 * SECOND;
 const MAX_CREDIT_DURATION: Micros = SECOND;
 /// The cost of opening files, in bytes.
 const MIN_STEP_BYTES: u64 = 256;
+/// The failed reads of a chunk, about a second apart, after which it counts as damaged.
+const MAX_FAILED_READS: u32 = 20;
 const SAVE_INTERVAL: Micros = 60 * SECOND;
 
 /// Blocks move from the log to fragments and from those to segments. A pass visits them in that
@@ -33,6 +35,8 @@ enum Cursor {
     Files(Bound<FilePair>),
     /// The heights of the chain states that remain.
     States(Vec<Height>),
+    /// The chunks of the snapshot that remain, with their lengths.
+    Chunks(Vec<(Digest, u64)>),
 }
 
 pub(crate) struct Scrubber {
@@ -46,6 +50,9 @@ pub(crate) struct Scrubber {
     credit_bytes: i64,
     stepped_at: Option<Micros>,
     saved_at: Micros,
+    failed_read_count: u32,
+    /// The size of the snapshot in the latest pass.
+    snapshot_bytes: u64,
     /// Verifies the chain states, which have no checksum.
     pub committee: Option<Arc<Committee>>,
 }
@@ -65,6 +72,8 @@ impl Scrubber {
             credit_bytes: 0,
             stepped_at: None,
             saved_at: 0,
+            failed_read_count: 0,
+            snapshot_bytes: 0,
             committee: None,
         }
     }
@@ -73,13 +82,15 @@ impl Scrubber {
         &mut self,
         history: &History,
         manifest: &ManifestFile,
+        chunks: &ChunkStore,
         now: Micros,
     ) -> io::Result<()> {
         let elapsed = self.stepped_at.replace(now).map_or(0, |time| now.saturating_sub(time));
         let (previous_progress, previous_pass_count) = (self.progress, self.pass_count);
         // Nothing in a new directory is older than this.
         self.progress.verified_at.get_or_insert(now);
-        let interval = (history.get_file_bytes() / MIN_BYTES_PER_S * IDLE_FACTOR * SECOND)
+        let stored_bytes = history.get_file_bytes() + self.snapshot_bytes;
+        let interval = (stored_bytes / MIN_BYTES_PER_S * IDLE_FACTOR * SECOND)
             .clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)
             .min(self.period_s.saturating_mul(SECOND));
         if self.cursor.is_none()
@@ -89,11 +100,12 @@ impl Scrubber {
             (self.progress.started_at, self.progress.next_height) = (Some(now), Some(0));
             self.progress.last_height = *history.get_heights().end();
         }
-        let bytes_per_s = (history.get_file_bytes() / self.period_s).max(MIN_BYTES_PER_S);
+        let bytes_per_s = (stored_bytes / self.period_s).max(MIN_BYTES_PER_S);
         let credit_bytes = bytes_per_s.saturating_mul(elapsed.min(MAX_CREDIT_DURATION)) / SECOND;
         self.credit_bytes = self.credit_bytes.min(0) + credit_bytes as i64;
         while self.cursor.is_some() && self.credit_bytes >= 0 {
-            self.credit_bytes -= self.verify_next_item(history)?.max(MIN_STEP_BYTES) as i64;
+            self.credit_bytes -=
+                self.verify_next_item(history, manifest, chunks)?.max(MIN_STEP_BYTES) as i64;
         }
         if self.progress == previous_progress {
             return Ok(());
@@ -107,7 +119,12 @@ impl Scrubber {
     }
 
     /// Returns the count of bytes that it has read.
-    fn verify_next_item(&mut self, history: &History) -> io::Result<u64> {
+    fn verify_next_item(
+        &mut self,
+        history: &History,
+        manifest: &ManifestFile,
+        chunks: &ChunkStore,
+    ) -> io::Result<u64> {
         if let Some((pair, mut verifier)) = self.current.take() {
             let result = verifier.verify_next_height(VerificationDepth::Checksums, &mut |_| {});
             if let Ok(Some(byte_count)) = result {
@@ -139,6 +156,20 @@ impl Scrubber {
             Some(Cursor::States(ref mut heights)) => {
                 if let Some((height, committee)) = heights.pop().zip(self.committee.as_ref()) {
                     return scrub_chain_state(&history.layout, height, committee);
+                }
+                let listed = chunks.list_chunks(manifest.get_manifest().get_snapshot_height());
+                self.snapshot_bytes = listed.iter().map(|&(_, length)| length).sum();
+                self.cursor = Some(Cursor::Chunks(listed));
+            }
+            Some(Cursor::Chunks(ref mut remaining)) => {
+                if let Some(&(digest, length)) = remaining.last() {
+                    let result =
+                        chunks.scrub_chunk(&digest, self.failed_read_count >= MAX_FAILED_READS);
+                    self.failed_read_count =
+                        result.as_ref().map_or(self.failed_read_count + 1, |()| 0);
+                    result?;
+                    remaining.pop();
+                    return Ok(length);
                 }
                 (self.cursor, self.progress.next_height) = (None, None);
                 self.progress.verified_at = self.progress.started_at;

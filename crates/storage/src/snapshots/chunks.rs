@@ -15,6 +15,7 @@ use wulan_types::{
 use crate::error::{PathContext, create_data_error};
 use crate::file_system::{File, OpenMode, allow_missing};
 use crate::frame::{FrameGroup, FrameKind, HEADER_BYTES, Marker, read_frame};
+use crate::history::is_transient_error;
 use crate::layout::Layout;
 use crate::manifest::StoredSnapshot;
 
@@ -32,6 +33,8 @@ struct ChunkIndex {
     snapshots: BTreeMap<Height, BTreeMap<Digest, (u32, u64)>>,
     /// Selects the chunks that the next snapshot reads back.
     scrub_phase: u8,
+    /// The latest snapshot that may have a chunk in which the scrub has found damage.
+    damaged_height: Option<Height>,
 }
 
 impl ChunkIndex {
@@ -255,6 +258,45 @@ impl ChunkStore {
         let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
         file.read_exact_at(&mut bytes, (HEADER_BYTES + range.start) as u64)?;
         Ok(bytes.into())
+    }
+
+    /// Returns the digest and the file length of each chunk of the snapshot at `height`.
+    pub fn list_chunks(&self, height: Height) -> Vec<(Digest, u64)> {
+        let chunk_index = self.chunk_index.lock();
+        let chunks = chunk_index.snapshots.get(&height).into_iter().flatten();
+        chunks.map(|(&digest, &(_, length))| (digest, length)).collect()
+    }
+
+    /// Verifies the latest copy of a chunk. A failed read is damage only if `is_last_attempt`.
+    pub fn scrub_chunk(&self, digest: &Digest, is_last_attempt: bool) -> io::Result<()> {
+        let find_chunk = || self.chunk_index.lock().find_chunk(digest);
+        let Some(location @ (height, (index, _))) = find_chunk() else { return Ok(()) };
+        let path = self.get_chunk_path(height, index);
+        let is_intact = || {
+            let file = self.layout.file_system.open_file(&path, OpenMode::Read);
+            let Some(file) = allow_missing(file)? else { return Ok(false) };
+            file.evict_pages();
+            match read_frame(&*file, self.get_chunk_marker(), 0, FrameKind::Chunk) {
+                Err(error) if is_transient_error(&error) && !is_last_attempt => Err(error),
+                result => Ok(result.is_ok_and(|bytes| hash_chunk(&bytes) == *digest)),
+            }
+        };
+        // A commit may have deleted that snapshot.
+        if !is_intact().with_path(&path)? && find_chunk() == Some(location) {
+            tracing::error!(height, index, "a chunk of the snapshot is damaged");
+            let mut chunk_index = self.chunk_index.lock();
+            chunk_index.remove_chunk(height, index);
+            chunk_index.damaged_height = chunk_index.snapshots.keys().next_back().copied();
+            drop(chunk_index);
+            self.mark_damage();
+        }
+        Ok(())
+    }
+
+    /// Returns whether the scrub has found damage in the snapshot at `height`. A later one writes
+    /// the chunk again, or stops the replica if it is a page of references.
+    pub fn is_snapshot_damaged(&self, height: Height) -> bool {
+        self.chunk_index.lock().damaged_height >= Some(height)
     }
 
     /// Checks the chunks of a committed snapshot. The valid ones can be linked even if one is not.

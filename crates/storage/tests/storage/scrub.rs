@@ -5,7 +5,7 @@ use wulan_storage::history::HistoryStore;
 use wulan_storage::{HistoryHealth, Storage, StorageConfig};
 use wulan_types::{MILLISECOND, SECOND, encode};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, SEGMENT_HEIGHTS, create_chunks};
 use crate::harness::{Harness, corrupt_bytes, create_config, wait_until};
 use crate::stepped::SteppedStorage;
 
@@ -76,4 +76,19 @@ fn the_rate_follows_from_the_period_and_a_restart_keeps_the_age_and_the_pass() {
     let mut stepped = stepped.restart();
     stepped.run_for(5 * SECOND);
     assert!((4..=5).contains(&get_health(&stepped.store).scrub_pass_count));
+}
+
+#[test]
+fn damaged_chunk_is_reported_until_a_snapshot_has_replaced_it() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(50));
+    let config = StorageConfig { scrub_period_s: 1, ..create_config(8192) };
+    let mut harness = Harness::open(directory.path(), &config);
+    harness.append_with_snapshots(&chain, 1..=SEGMENT_HEIGHTS);
+    wait_until(|| harness.store.list_gaps().is_checked);
+    corrupt_bytes(directory.path(), "chunk", &create_chunks(SEGMENT_HEIGHTS)[0]);
+    wait_until(|| !harness.store.list_gaps().is_checked);
+    harness.append_with_snapshots(&chain, SEGMENT_HEIGHTS + 1..=2 * SEGMENT_HEIGHTS);
+    let pass_count = get_health(&harness.store).scrub_pass_count;
+    wait_until(|| get_health(&harness.store).scrub_pass_count > pass_count + 1);
+    assert!(harness.store.list_gaps().is_checked);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use wulan_storage::history::{HistoryReader, MemorySource, Segment, SegmentFile, SegmentSource};
 use wulan_types::testing::sign_inconsistent_batch;
-use wulan_types::{Height, Outcome, Rejection};
+use wulan_types::{Batch, Height, Outcome, Rejection, Request};
 
 use super::harness::*;
 use crate::store::create_segment;
@@ -130,4 +130,37 @@ fn blocks_below_the_start_height_are_fetched_but_not_reported() {
     let status = archive.run_check(CheckDepth::Names);
     assert_eq!(status.count_incomplete_heights(), 0);
     assert_eq!(status.archived_heights, [1..=3, 7..=9]);
+}
+
+#[test]
+fn partial_batch_is_attested_only_in_its_full_form() {
+    let mut chain = Chain::new(7);
+    let (keyring, holders) = (chain.cluster.create_keyring(PAYER), Some((0..5).collect()));
+    let (signer, committee) =
+        (chain.cluster.create_signer("terminal", PAYER, 0), &chain.cluster.committee);
+    let operation = chain.sign_transfer(10).operation.clone();
+    let request =
+        Request::sign_for_committee(&*signer, committee, 10, 1, operation, &[7; 100]).unwrap();
+    let batch = Arc::new(Batch::sign_with_holders(
+        &keyring,
+        Default::default(),
+        1,
+        vec![],
+        vec![request],
+        holders,
+    ));
+    chain.append_block((0..7).map(|member| batch.create_share(member).unwrap()).collect());
+    let holder = chain.create_full_archive(2);
+    for is_pruned in [false, true] {
+        let archive = chain.create_empty_archive(6);
+        archive.archiver.upload_segments().unwrap();
+        assert_eq!(archive.get_status().archived_heights, [ALL_HEIGHTS]);
+        if is_pruned {
+            archive.prune_data_directory();
+            assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=10]);
+        }
+        archive.add_peer(&holder);
+        assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=10]);
+        assert!(archive.create_reader().read_batch(10, &batch.id).unwrap().is_full());
+    }
 }

@@ -177,6 +177,21 @@ fn forged_segment_of_an_earlier_release_is_replaced() {
 }
 
 #[test]
+fn archive_of_a_rolled_back_chain_attests_and_replaces_nothing() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    let continued = chain.forge_blocks(3..=9).create_empty_archive(PAYEE);
+    *archive.member.history.lock() = continued.member.open_history().unwrap();
+    let error = archive.archiver.upload_segments().unwrap_err().to_string();
+    assert!(error.contains("another block 9"), "{error}");
+    assert_eq!(archive.get_status().archived_heights, []);
+    archive.restart_process();
+    assert!(matches!(archive.start_process().read_block(1), Err(ReadError::Unavailable { .. })));
+    assert!(archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS));
+}
+
+#[test]
 fn peaks_prove_blocks_below_a_gap() {
     let chain = Chain::new(4).add_commitments();
     let (mut archive, peer) =

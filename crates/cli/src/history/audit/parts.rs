@@ -10,7 +10,10 @@ use wulan_storage::history::{
     HistoryReader, ReadError, Segment, SegmentFile, SegmentReader, SegmentVerifier, StoredBlock,
     VerificationDepth,
 };
-use wulan_types::{BlockCertificate, BlockDecision, CertifiedChange, Height, ReplicaId};
+use wulan_types::{
+    BlockCertificate, BlockDecision, CertifiedChange, ConsortiumAction, Height, Operation, Outcome,
+    ReplicaId,
+};
 
 use super::payloads::{PayloadTotals, count_missing_remittances};
 use super::signatures::{SignatureQueue, verify_signatures};
@@ -61,6 +64,8 @@ pub struct BlockSummary {
     pub certificate: BlockCertificate,
     pub decision: BlockDecision,
     pub key_change: Option<Box<CertifiedChange>>,
+    /// The list of the block's last applied `exclude-history`.
+    pub excluded_heights: Option<RangeInclusiveSet<Height>>,
     pub batch_count: u64,
     pub payloads: PayloadTotals,
 }
@@ -244,7 +249,17 @@ fn verify_single_blocks(
 }
 
 fn summarize_block(stored: &StoredBlock, member: Option<ReplicaId>) -> BlockSummary {
+    let exclusion = stored.block.entries.iter().rev().find_map(|entry| match &entry.operation {
+        Operation::Consortium(request) if entry.outcome == Outcome::Applied => {
+            let ConsortiumAction::ExcludeHistory(ranges) = &request.proposal.action else {
+                return None;
+            };
+            Some(ranges.iter().map(|range| range.get_heights()).collect())
+        }
+        _ => None,
+    });
     BlockSummary {
+        excluded_heights: exclusion,
         certificate: stored.certificate.clone(),
         decision: stored.block.decision.clone(),
         key_change: CertifiedChange::from_block(&stored.block, &stored.certificate).map(Box::new),

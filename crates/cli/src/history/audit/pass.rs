@@ -221,6 +221,9 @@ impl<'a> Audit<'a> {
             totals.unsupported_version = self.decisions.unsupported_version;
             totals.key_change_count = self.key_history.get_change_count();
             totals.last_height = height;
+            if let Some(heights) = &block.excluded_heights {
+                totals.excluded_heights = heights.iter().cloned().collect();
+            }
         }
         Ok(())
     }
@@ -238,8 +241,9 @@ impl<'a> Audit<'a> {
                 uncopied.map(|gap| *gap.start()).find(|height| !copied.contains(height));
             expected = copied;
         }
-        let missing = &list_gaps(&self.found_heights.archived, expected)
+        let mut missing = &list_gaps(&self.found_heights.archived, expected)
             | &list_gaps(&self.found_heights.retained, watermark..=last_height);
+        self.totals.excluded_heights.iter().for_each(|run| missing.remove(run.clone()));
         self.totals.first_missing_height = missing.first().map(|gap| *gap.start());
         self.totals.missing_heights = missing.into_iter().collect();
     }

@@ -27,6 +27,9 @@ pub struct AuditTotals {
     pub first_missing_height: Option<Height>,
     /// What the data directory lacks from its watermark on, and the archive below it.
     pub missing_heights: Vec<RangeInclusive<Height>>,
+    /// What a quorum has excluded, and so is not missing.
+    #[serde(default)]
+    pub excluded_heights: Vec<RangeInclusive<Height>>,
     /// The first pruned block that precedes the start of the audited copy, or follows its end.
     pub first_uncopied_height: Option<Height>,
     /// The first block that ends a segment, has only retired signers, and is the parent of no proven one.
@@ -91,6 +94,11 @@ impl AuditTotals {
         let replay = if let Some(height) = self.first_uncopied_height {
             format!(
                 "; pruned blocks from {height} on precede archive.start_height or follow the end of this copy, so the replay of decisions resumed only at the next stored chain state"
+            )
+        } else if !self.excluded_heights.is_empty() {
+            format!(
+                "; a quorum has excluded {}, after which the replay of decisions may have resumed only at the next stored chain state",
+                format_heights(&self.excluded_heights)
             )
         } else if legacy_count > 0 {
             format!(

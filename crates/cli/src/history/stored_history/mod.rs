@@ -139,8 +139,8 @@ impl StoredHistory {
         }
         let is_archive_copy = copy.is_some();
         let home = Home::open(home_directory).ok();
-        let is_observer = (home.as_ref())
-            .is_some_and(|home| key_history.get_committee().find_node(home.node_id).is_none());
+        let is_observer =
+            member.is_some_and(|id| key_history.get_committee().find_node(id).is_none());
         let mut proven_heights = RangeInclusiveSet::new();
         // The own replica and the own archive process have checked these.
         if home.as_ref().is_some_and(has_current_key) && !is_archive_copy {

@@ -1,0 +1,15 @@
+# B1011: after a continuation from old copies, new blocks were pruned without an archive
+
+**Found by** a model that tested the operator's tools and had not written them.
+
+**Symptom.** All members restarted on older copies of `data/`, beside their archives. Ten later payments were pruned at a full margin, and existed nowhere.
+
+**Cause.** The inventory and an attestation name only heights, and the archives had those heights from the abandoned chain.
+
+**Fix.** Before each upload and repair, the archive compares the highest header that it shares with the sealed segments. While they differ, it attests, serves and stores nothing, and its error names the height.
+
+**Rejected.** Replacing the old blocks, which have receipts too.
+
+**Cost and limits.** One read of a table for each new segment. The difference shows only once the first new segment is sealed.
+
+**Test.** `archive_of_a_rolled_back_chain_attests_and_replaces_nothing`.
