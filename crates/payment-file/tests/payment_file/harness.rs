@@ -59,14 +59,7 @@ impl Harness {
         fs::read_to_string(self.get_path(&format!("input.{suffix}"))).ok()
     }
 
-    pub fn parse_text(&self, text: &str) -> anyhow::Result<PaymentList> {
-        if !text.starts_with('<') {
-            let options = CsvOptions {
-                amount_format: self.amount_format,
-                ignored_columns: vec![self.ignored_column.into()],
-            };
-            return read_csv(Cursor::new(text), &options, &LIST_OPTIONS);
-        }
+    pub fn read_message_settings(&self) -> anyhow::Result<(MessageRules, AccountMap)> {
         let (path, account) = (self.get_path("map.csv"), self.creditor_account);
         fs::write(&path, format!("identifier,account\nAAAADEFF,0-1\nBBBBFRPP,{account}\n"))?;
         let rules = MessageRules {
@@ -75,7 +68,19 @@ impl Harness {
             currency: "JPY:0".parse()?,
             time_zone: Default::default(),
         };
-        match parse_message(Cursor::new(text), &rules, &AccountMap::read_file(&path)?)? {
+        Ok((rules, AccountMap::read_file(&path)?))
+    }
+
+    pub fn parse_text(&self, text: &str) -> anyhow::Result<PaymentList> {
+        if !text.starts_with('<') {
+            let options = CsvOptions {
+                amount_format: self.amount_format,
+                ignored_columns: vec![self.ignored_column.into()],
+            };
+            return read_csv(Cursor::new(text), &options, &LIST_OPTIONS);
+        }
+        let (rules, account_map) = self.read_message_settings()?;
+        match parse_message(Cursor::new(text), &rules, &account_map)? {
             Message::Transfers(list) => Ok(list),
             Message::Returns(_) => panic!("expected a pacs.008"),
         }

@@ -14,4 +14,5 @@ mod reader;
 mod rejected_rows;
 mod renamed_lists;
 mod reruns;
+mod returns;
 mod slow_service;

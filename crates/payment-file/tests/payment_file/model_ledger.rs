@@ -12,7 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use wulan_client::{ClientError, Secret};
 use wulan_ledger::RecordStatus;
 use wulan_payment_file::{Answer, Ledger};
-use wulan_types::testing::TestCluster;
+use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
 pub const START_DATE: &str = "2027-01-10";
@@ -90,6 +90,33 @@ impl State {
     pub fn execute_operation(&mut self, operation: Operation, remittance: &str) -> Answer {
         let request = self.sign_operation("terminal", operation, remittance);
         self.execute_request(request)
+    }
+
+    pub fn get_committee(&self) -> &Committee {
+        &self.cluster.committee
+    }
+
+    /// Pays from account 1-1 to 0-1, and returns the receipt unless the credit is rejected.
+    pub fn receive_credit(&mut self, amount: u64, uetr: &str) -> Option<Receipt> {
+        let [to, from] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 1 });
+        let operation = Operation::create_transfer(from, to, amount, uetr.parse().ok(), b"");
+        self.last_created_at = self.get_time().max(self.last_created_at + 1);
+        let (signer, committee) =
+            (self.cluster.create_signer("terminal", 1, 0), self.get_committee());
+        let request =
+            Request::sign(&*signer, &committee.cluster_id, self.last_created_at, operation, b"");
+        let Answer::Settled { position, .. } = self.execute_request(request.unwrap()) else {
+            return None;
+        };
+        let (ledger_time, _, entry) = self.entries.last()?.clone();
+        let entries = [entry.clone()];
+        let header = BlockHeader { ledger_time, ..create_header(position.height, &entries) };
+        let sign_header =
+            |id| (id, self.cluster.create_keyring(id).sign_value(header.clone()).signature);
+        let certificate =
+            BlockCertificate { signatures: (0..2).map(sign_header).collect(), header };
+        let proof = EntryProof { entry, index: 0, path: MerkleTree::new(&entries).create_path(0) };
+        Some(Receipt::new(proof, certificate))
     }
 
     pub fn set_frozen(&mut self, number: u32, is_frozen: bool) {

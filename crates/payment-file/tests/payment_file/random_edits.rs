@@ -1,4 +1,4 @@
-//! Three machines run copies and edits of lists and messages, at the same time and long after every
+//! Three machines run copies and edits of lists, messages and returns, at the same time and long after every
 //! lifetime. Copies are truncated, retyped and redated. Runs are killed, history is pruned, lifetimes
 //! change, tag keys are replaced and lost, and one replica lies.
 //! `WULAN_FILE_SEEDS` sets the number of seeds.
@@ -15,15 +15,16 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use tokio::time::{sleep, timeout};
-use wulan_payment_file::{Report, RowStatus};
+use wulan_payment_file::{Row, RowResult, RowStatus, RunError};
 use wulan_types::{
-    BankId, ConsortiumAction, Date, EntryPosition, Height, Micros, Operation, Outcome,
+    BankId, ConsortiumAction, Date, EntryPosition, Height, Micros, Operation, Outcome, Receipt,
     ReferenceLimits, SECOND, TimeZone,
 };
 
 use crate::harness::{Harness, ONE_DAY, format_results};
 use crate::messages::{INSTANT, format_message, format_transaction};
 use crate::model_ledger::{Fault, ModelLedger, VALIDITY};
+use crate::returns::format_returns;
 
 const STEP_COUNT: usize = 40;
 /// The seeds run in this many tests, which can use as many cores.
@@ -71,6 +72,7 @@ struct Simulation {
     texts: Vec<String>,
     /// Those that arrive after the next runs.
     delayed_texts: Vec<String>,
+    credits: Vec<Receipt>,
     last_amount: u64,
     settled_reports: Vec<(u64, EntryPosition)>,
     final_rejections: Vec<Operation>,
@@ -93,6 +95,7 @@ impl Simulation {
             machines,
             texts: Vec::new(),
             delayed_texts: Vec::new(),
+            credits: Vec::new(),
             last_amount: FIRST_AMOUNT,
             settled_reports: Vec::new(),
             final_rejections: Vec::new(),
@@ -144,6 +147,17 @@ impl Simulation {
             }
             None => self.texts.push(text),
         }
+    }
+
+    /// The credit is large enough for the return to settle twice.
+    fn create_return(&mut self) {
+        self.last_amount += 1;
+        let (amount, mut state) = (self.last_amount, self.ledger.0.lock());
+        let uetr = format!("00000000-0000-4000-8000-{amount:012}");
+        let Some(credit) = state.receive_credit(3 * amount, &uetr) else { return };
+        let date = TimeZone::default().get_date(state.get_time());
+        self.texts.extend(format_returns(&credit, amount, date, self.random.random_bool(0.3)));
+        self.credits.push(credit);
     }
 
     fn choose_text(&mut self) -> String {
@@ -256,13 +270,20 @@ impl Simulation {
         let (ledger, started_at) = (self.ledger.clone(), self.ledger.0.lock().get_time());
         let runs = self.machines.iter().zip(&jobs).map(async |(machine, job)| {
             let (text, interrupt_delay, kill_delay) = job;
-            let outcome =
-                timeout(*kill_delay, machine.run_text(text, sleep(*interrupt_delay))).await;
+            let run = async {
+                if text.contains("pacs.004") {
+                    return Ok(Vec::from_iter(machine.deliver_return(text, &self.credits).await));
+                }
+                let report = machine.run_text(text, sleep(*interrupt_delay)).await?;
+                let rows = report.list.get_rows().iter().cloned();
+                Ok::<_, RunError>(rows.zip(report.results).collect())
+            };
+            let outcome = timeout(*kill_delay, run).await;
             Some((outcome.ok()?, ledger.0.lock().entries.len() as Height))
         });
         for (outcome, height) in join_all(runs).await.into_iter().flatten() {
             match outcome {
-                Ok(report) => self.record_report(&report, started_at, height),
+                Ok(results) => self.record_results(&results, started_at, height),
                 Err(error) => {
                     let message = format!("{error:#}");
                     let causes = REFUSALS.into_iter().filter(|cause| message.contains(cause));
@@ -280,13 +301,12 @@ impl Simulation {
         }
     }
 
-    fn record_report(
-        &mut self,
-        Report { list, results, .. }: &Report,
-        started_at: Micros,
-        height: Height,
-    ) {
-        for (row, result) in list.get_rows().iter().zip(results) {
+    fn record_results(&mut self, results: &[(Row, RowResult)], started_at: Micros, height: Height) {
+        for (row, result) in results {
+            if row.credit_return.is_some() && result.status == RowStatus::Settled {
+                let word = if result.is_from_earlier_run { "returned earlier" } else { "returned" };
+                self.outcomes.push(word.into());
+            }
             self.outcomes.push(format_results(&[*result]));
             match result.status {
                 RowStatus::Settled => {
@@ -309,7 +329,10 @@ impl Simulation {
         for (position, _, entry) in
             state.list_entries().filter(|(.., entry)| entry.outcome == Outcome::Settled)
         {
-            let (.., amount) = entry.operation.get_transfer().unwrap();
+            let (from, _, amount) = entry.operation.get_transfer().unwrap();
+            if from.bank != BankId(0) {
+                continue;
+            }
             let overturns = |(operation, started_at, height): &(Operation, Micros, Height)| {
                 *operation == entry.operation
                     && entry.id.created_at < *started_at
@@ -343,6 +366,9 @@ impl Simulation {
                 0 => self.create_file(),
                 1 => self.advance_time().await,
                 _ => {}
+            }
+            if self.random.random_bool(0.08) {
+                self.create_return();
             }
             if self.random.random_bool(0.4) {
                 self.edit_file();
@@ -379,6 +405,8 @@ async fn check_shard(shard: u64) {
     let results = [
         "settled",
         "earlier",
+        "returned",
+        "returned earlier",
         "account_frozen",
         "reference_conflict",
         "unknown:payment_expired",
