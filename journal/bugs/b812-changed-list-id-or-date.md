@@ -6,8 +6,9 @@
 - **Fix:** No reference changes, since two releases must derive the same.
   - A new list looks up its id's declaration under every other date of the lifetime, and again after its own declaration. Of two concurrent lists, the one with the lower position proceeds. A list that has a row of its own in the ledger is not stopped, because 0.5.0 allowed such ids.
   - Results record the id and the date. A new list stops at equal rows of another list that has one of the two, unless `--repeat-list` names the latest such list.
+    A run keeps numbered results while it pays, so that a killed one stops such a list too.
   - A refused edit offers its added rows, if the declaration confirms a guess of the others.
 - **Wrong first guesses:** A plain refusal was worse than 0.5.0, whose redated copy at least renewed the records: a scheduled rerun would have paid once the first date had expired. So the refusal is recorded, as a declaration under a derived id.
   An id that hashed the added rows let two versions of one added row both settle. All files of added rows now share one id.
-- **Cost:** A first run makes two more status queries. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A copy with a new id at another path is still a new list.
+- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A copy with a new id at another path is still a new list.
 - **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.

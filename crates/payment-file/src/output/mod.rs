@@ -20,12 +20,14 @@ use wulan_types::Digest;
 use self::earlier_results::{EarlierResults, read_reported_references};
 pub use self::file_lock::FileLock;
 use self::repeated_rows::check_repeated_rows;
-use self::replacement::{archive_file, replace_file};
+use self::replacement::{archive_file, find_numbered_path, replace_file};
 use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
 use crate::list::{CsvIdentity, Source};
 use crate::payment::{EditedList, ReusedId, find_added_rows, record_refusal};
-use crate::{ClusterLedger, Ledger, PaymentList, Plan, Progress, Report, Row, RowStatus, RunError};
+use crate::{
+    ClusterLedger, Ledger, PaymentList, Plan, Progress, Report, Row, RowResult, RowStatus, RunError,
+};
 
 const LOCK_POLL_INTERVAL: Duration = Duration::from_millis(20);
 
@@ -126,6 +128,8 @@ pub struct WrittenFiles {
 /// The right to write the outputs of one path. No other run of that path starts while it exists.
 pub struct OutputFiles {
     paths: OutputPaths,
+    /// The numbered results that stand in until the run has written its own.
+    provisional_results: OnceLock<PathBuf>,
     _lock: FileLock,
 }
 
@@ -151,7 +155,7 @@ impl OutputFiles {
         let lock_path = paths.results.with_extension("lock");
         let lock = (acquire_lock(&lock_path, report_progress).await)
             .with_context(|| format!("cannot lock {}", lock_path.display()))?;
-        Ok(Self { paths, _lock: lock })
+        Ok(Self { paths, provisional_results: OnceLock::new(), _lock: lock })
     }
 
     /// Like [`Self::lock_path`] for the message `list`. After a wait it reads that message again,
@@ -231,11 +235,27 @@ impl OutputFiles {
     }
 
     /// Archives the outputs that paying `plan` outdates, so that a killed run leaves no stale ones.
+    /// For a CSV it writes numbered results, with which a killed run stops a copy under another id.
     pub fn archive_outdated_files(&self, plan: &Plan) -> Result<()> {
         if plan.has_rows_to_send() {
             archive_file(&self.paths.results)?;
             archive_file(&self.paths.status_report)?;
+            if plan.list.get_declaration().is_some() {
+                // A disk that cannot be written stops no payment, and the final results report it.
+                _ = self.write_provisional_results(plan);
+            }
         }
+        Ok(())
+    }
+
+    fn write_provisional_results(&self, Plan { list, results, .. }: &Plan) -> Result<()> {
+        let path = find_numbered_path(&self.paths.results)?;
+        let results = results.iter().map(|&result| match result.needs_request() {
+            true => RowResult { status: RowStatus::Unknown, ..result },
+            false => result,
+        });
+        self.write_table(&path, |file| write_results(file, list, results))?;
+        self.provisional_results.get_or_init(|| path);
         Ok(())
     }
 
@@ -263,7 +283,13 @@ impl OutputFiles {
     /// Writes the results, and a message's status report or a CSV's unpaid rows.
     pub fn write_files(self, report: &Report) -> WrittenFiles {
         let OutputPaths { results: results_path, unpaid_rows: unpaid_path, .. } = &self.paths;
-        let results = self.write_table(results_path, |file| write_results(file, report));
+        let row_results = report.results.iter().copied();
+        let results =
+            self.write_table(results_path, |file| write_results(file, &report.list, row_results));
+        if let Some(path) = self.provisional_results.get().filter(|_| results.is_ok()) {
+            // They stay true if they cannot be removed.
+            _ = std::fs::remove_file(path);
+        }
         let (unpaid_rows, status_report) = match (&report.list.source, &report.unpaid_rows) {
             (Source::Message(message), _) => (Ok(None), self.write_report(report, message.digest)),
             (Source::Csv(identity), Ok(rows)) if !rows.is_empty() => {

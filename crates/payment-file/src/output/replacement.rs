@@ -19,15 +19,19 @@ fn sync_directory(path: &Path) -> io::Result<()> {
     }
 }
 
-/// Inserts the first unused number before the extension of `path`. Returns the new path, or `None`
-/// if the file does not exist.
-pub fn archive_file(path: &Path) -> Result<Option<PathBuf>> {
-    ensure!(!path.is_dir(), "cannot replace {}: it is a directory", path.display());
+/// Inserts the first unused number before the extension of `path`.
+pub fn find_numbered_path(path: &Path) -> Result<PathBuf> {
     let extension = path.extension().unwrap_or_default().display();
-    let archive_path = (1..u32::MAX)
+    (1..u32::MAX)
         .map(|number| path.with_extension(format!("{number}.{extension}")))
         .find(|path| !path.exists())
-        .context("no archive number is unused")?;
+        .context("no archive number is unused")
+}
+
+/// Moves `path` to a numbered name. Returns that, or `None` if the file does not exist.
+pub fn archive_file(path: &Path) -> Result<Option<PathBuf>> {
+    ensure!(!path.is_dir(), "cannot replace {}: it is a directory", path.display());
+    let archive_path = find_numbered_path(path)?;
     match fs::rename(path, &archive_path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => (result.map(|()| Some(archive_path)))

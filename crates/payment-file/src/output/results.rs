@@ -10,7 +10,7 @@ use crate::csv_input::sheet::find_columns;
 use crate::csv_input::{DATE_NAME, LIST_NAME, REFERENCE_COLUMN, UNPAID_TITLE};
 use crate::list::{CsvIdentity, PaymentList, Source};
 use crate::spreadsheet::{BYTE_ORDER_MARK, encode_text_cell, escape_cell};
-use crate::{OfferedRow, Report};
+use crate::{OfferedRow, RowResult};
 
 const RESULT_COLUMNS: [&str; 6] = ["line", "status", "code", "height", "index", REFERENCE_COLUMN];
 pub const LIST_COLUMN: &str = "wulan_list";
@@ -40,7 +40,11 @@ pub fn format_input_cell(digest: Digest) -> String {
 }
 
 /// Writes the input's cells, then each row's result, and then what names the input.
-pub fn write_results(output: impl Write, Report { list, results, .. }: &Report) -> Result<()> {
+pub fn write_results(
+    output: impl Write,
+    list: &PaymentList,
+    results: impl Iterator<Item = RowResult>,
+) -> Result<()> {
     let mut writer = create_writer(output, list)?;
     let mut properties = match &list.source {
         Source::Csv(CsvIdentity { id, declaration, .. }) => {

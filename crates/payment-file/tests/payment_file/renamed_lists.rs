@@ -1,13 +1,14 @@
 //! Copies of a list whose id or date has changed.
 
 use std::fs;
+use std::time::Duration;
 
-use tokio::time::advance;
+use tokio::time::{advance, timeout};
 use wulan_payment_file::Plan;
 use wulan_types::{BankId, ConsortiumAction, DAY, Operation, ReferenceLimits};
 
 use crate::harness::{Harness, ONE_DAY, add_titles};
-use crate::model_ledger::START_DATE;
+use crate::model_ledger::{Fault, START_DATE};
 
 const DERIVED: &str = "from,to,amount,remittance\n0-1,1-1,10,wages A\n0-1,1-1,20,wages B\n";
 const REFERENCED: &str = "from,to,amount,reference\n0-1,1-1,10,2027-01\n0-1,1-1,20,000556\n";
@@ -220,4 +221,14 @@ async fn results_that_a_spreadsheet_has_made_unreadable_stop_a_related_list() {
     let result = harness.pay_text(&add_titles("wages-2", &table.replace(",10,", ",11,"))).await;
     assert!(result.contains("input.results.1.csv: line 3 is not UTF-8"), "{result}");
     assert_eq!(harness.ledger.compute_paid_total(), 30);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_killed_run_stops_a_copy_under_another_id() {
+    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+    harness.ledger.0.lock().faults = [None, None, Some(Fault::LostRequest)].into();
+    timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();
+    assert!(harness.pay_text(&add_titles("wages-2", DERIVED)).await.contains(REPEAT_ERROR));
+    assert_eq!(harness.pay_text(&text).await, "earlier settled");
+    assert_eq!(harness.read_output("results.2.csv"), None);
 }
