@@ -10,5 +10,5 @@
   - A refused edit offers its added rows, if the declaration confirms a guess of the others.
 - **Wrong first guesses:** A plain refusal was worse than 0.5.0, whose redated copy at least renewed the records: a scheduled rerun would have paid once the first date had expired. So the refusal is recorded, as a declaration under a derived id.
   An id that hashed the added rows let two versions of one added row both settle. All files of added rows now share one id.
-- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A copy with a new id at another path is still a new list.
+- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A copy with a new id at another path is still a new list, which `a_copy_with_a_new_id_at_another_path_pays_nothing` shows as expected to fail.
 - **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use wulan_client::{ClientError, Secret};
 use wulan_ledger::RecordStatus;
-use wulan_payment_file::{Answer, Ledger};
+use wulan_payment_file::{Answer, Ledger, Row};
 use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
@@ -41,6 +41,8 @@ pub struct State {
     pub faults: VecDeque<Option<Fault>>,
     /// The liar confirms the statuses of a correct replica that is this far behind.
     pub lag_block_count: usize,
+    /// The liar is the bank's own replica, and calls every plain reference unused.
+    pub denies_plain_references: bool,
     /// No replica supplies the blocks up to this one.
     pub pruned_height: Height,
     /// One for each block, from height 1, with its ledger time.
@@ -215,6 +217,7 @@ impl ModelLedger {
             answer_delays: VecDeque::new(),
             faults: VecDeque::new(),
             lag_block_count: 0,
+            denies_plain_references: true,
             pruned_height: 0,
             entries: Vec::new(),
             ledger: wulan_ledger::Ledger::from_genesis(&cluster.genesis),
@@ -286,6 +289,16 @@ impl Ledger for ModelLedger {
         let derive_secret =
             |generation| Secret(hash_value("list-secret", &(generation, list_id)).0);
         Ok(self.1.iter().map(derive_secret).collect())
+    }
+
+    async fn read_statuses_before_encryption(
+        &self,
+        rows: &[Row],
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        if self.0.lock().denies_plain_references {
+            return Ok(vec![PaymentStatus::Unused; rows.len()]);
+        }
+        self.read_statuses(rows.iter().map(Row::create_subject), 0).await
     }
 
     async fn encrypt_declaration(

@@ -232,3 +232,35 @@ async fn a_killed_run_stops_a_copy_under_another_id() {
     assert_eq!(harness.pay_text(&text).await, "earlier settled");
     assert_eq!(harness.read_output("results.2.csv"), None);
 }
+
+/// Known issue B812: nothing in the ledger links two ids.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy paid its rows again")]
+async fn a_copy_with_a_new_id_at_another_path_pays_nothing() {
+    let harness = Harness::new();
+    assert_eq!(harness.pay_text(&add_titles("wages", DERIVED)).await, "settled settled");
+    create_terminal(&harness, &[]).pay_text(&add_titles("wages-2", DERIVED)).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 30, "the copy paid its rows again");
+}
+
+/// Pays one row without a declaration, as release 0.4.0 did, and then the list under encryption.
+async fn finish_undeclared_list(is_own_replica_faulty: bool) {
+    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+    let row = harness.parse_text(&text).unwrap().get_rows()[0].clone();
+    harness.ledger.0.lock().execute_operation(row.create_operation(), row.get_remittance());
+    harness.ledger.0.lock().denies_plain_references = is_own_replica_faulty;
+    create_terminal(&harness, &[0]).pay_text(&text).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 30, "each row must be paid once");
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_undeclared_list_keeps_its_plain_references_under_encryption() {
+    finish_undeclared_list(false).await;
+}
+
+/// Known issue B817: only the own replica is asked for plain references.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "each row must be paid once\n  left: 40")]
+async fn an_undeclared_list_keeps_its_plain_references_although_the_own_replica_lies() {
+    finish_undeclared_list(true).await;
+}
