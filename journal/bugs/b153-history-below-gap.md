@@ -74,7 +74,7 @@ It stays on its sources, the member reports the gap, and its fault margin is one
 
 **Fixable, and not fixed.** The fill weighs one height at a time, so it misses evidence that is spread out:
 
-- A member that vouches for an unproven block also vouches for its ancestors. Members that vouch at different heights of one chain could together be f + 1.
+- A member that vouches for an unproven block also vouches for its ancestors. Members that vouch at different heights of one chain could together be f + 1. `members_that_vouch_for_a_child_also_vouch_for_its_parent` is expected to fail.
 - A header proves its parent even if its own batches are lost, but the fill uses only the headers of stored blocks and key changes.
 
 **Impossible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.

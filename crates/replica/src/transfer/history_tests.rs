@@ -188,6 +188,21 @@ fn answers_of_sources_that_run_in_turns_add_up() {
     }
 }
 
+/// B153 is open for this case.
+#[test]
+#[should_panic(expected = "the vouchers of the child do not count")]
+fn members_that_vouch_for_a_child_also_vouch_for_its_parent() {
+    let mut fixture = Fixture::new();
+    let header = fixture.create_header(400);
+    let child =
+        BlockHeader { parent: fixture.compute_digest(&header), ..fixture.create_header(401) };
+    fixture.start_confirmation(401);
+    assert_eq!(fixture.send_answer(1, fixture.certify_header(child, 3)), Some(false));
+    fixture.start_confirmation(400);
+    let is_confirmed = fixture.send_answer(2, fixture.certify_header(header, 4));
+    assert_eq!(is_confirmed, Some(true), "the vouchers of the child do not count");
+}
+
 #[test]
 fn passes_without_a_source_try_every_height_with_few_stalls_each() {
     let gaps = RangeInclusiveSet::from_iter([1..=1_000]);
