@@ -58,6 +58,7 @@ pub struct Cluster {
 
     /// Whether a replica that starts reads its old archive, in place of a process that imports it.
     pub has_archives: bool,
+    pub has_direct_io: bool,
     /// No replica serves bank 3 a block up to this height.
     pub withheld_height: Height,
 
@@ -108,6 +109,7 @@ impl Cluster {
             signer: None,
 
             has_archives: true,
+            has_direct_io: wulan_storage::StorageConfig::default().direct_io,
             withheld_height: 0,
 
             full_disk_banks: None,
@@ -247,8 +249,7 @@ impl Cluster {
             &home.data_directory,
             cluster_id,
             bank,
-            // A direct write repeats the log's last page, which would undo damage that a test injects.
-            wulan_storage::StorageConfig { direct_io: false, ..home.config.storage },
+            wulan_storage::StorageConfig { direct_io: self.has_direct_io, ..home.config.storage },
         )
         .unwrap()
     }

@@ -70,6 +70,8 @@ fn member_that_began_the_upgrade_without_data_is_faulty_until_it_has_the_history
 #[test]
 fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {
     let mut cluster = Cluster::extract_sample(VERSION_1);
+    // A direct write repeats the log's last page, which would undo the damage.
+    cluster.has_direct_io = false;
     cluster.start_all();
     // Without a quorum, no snapshot precedes the repair.
     [2, 3].into_iter().for_each(|bank| cluster.stop_replica(bank));

@@ -114,3 +114,18 @@ fn crash_drops_the_messages_in_the_egress_queue() {
         assert_eq!(outcome.coverage.counts["suspensions"], expected_count, "has_crash {has_crash}");
     }
 }
+
+/// The rest of that tick could give a terminal a receipt whose block the others have yet to export.
+#[test]
+fn no_replica_runs_in_the_tick_that_finishes_a_run() {
+    let count_silent_ticks = |tick_ms: u64| {
+        let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), SECOND);
+        plan.noise.tick_us = tick_ms * MILLISECOND;
+        let mut last_send_time = 0;
+        let outcome = run_scripted(&plan, |transit| last_send_time = transit.time);
+        (SECOND + outcome.recovery_time - last_send_time) / plan.noise.tick_us
+    };
+    // The upper bound shows that replicas send in most ticks in which they run.
+    let tick_counts = [2, 5, 10, 25].map(count_silent_ticks);
+    assert!(matches!(tick_counts.iter().min(), Some(1..=2)), "{tick_counts:?}");
+}

@@ -576,6 +576,19 @@ async fn terminals_beyond_the_connections_continue_with_datagrams_up_to_their_ow
     }
 }
 
+/// Lists the local ports of the sockets to `server_port` that their owners have not closed.
+fn list_client_ports(server_port: u16) -> Vec<u16> {
+    // ESTABLISHED and CLOSE_WAIT.
+    const OPEN_STATES: [&str; 2] = ["01", "08"];
+    let parse_port = |address: &str| u16::from_str_radix(address.split_once(':')?.1, 16).ok();
+    let parse_line = |line: &str| {
+        let fields = Vec::from_iter(line.split_whitespace());
+        let is_open = parse_port(fields[2])? == server_port && OPEN_STATES.contains(&fields[3]);
+        parse_port(fields[1]).filter(|_| is_open)
+    };
+    std::fs::read_to_string("/proc/net/tcp").unwrap().lines().filter_map(parse_line).collect()
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_detached_client_keeps_its_session_and_connects_again_for_a_large_request() {
     let port = Port::start_port(ClientPortConfig { max_connections: 2, ..Default::default() });
@@ -603,8 +616,13 @@ async fn a_detached_client_keeps_its_session_and_connects_again_for_a_large_requ
     send_request(&requests[0]);
     let (detached_id, _) = port.wait_for_requests(1).remove(0);
     assert_eq!(port.sessions.get_connection_count(), 2);
-    // Lets the client read the notice, which only the replica's state has shown so far.
-    tokio::time::sleep(Duration::from_millis(500)).await;
+    // The client closes its socket once it has read the notice.
+    let get_port = |own: &Connection| own.0.get_ref().0.local_addr().unwrap().port();
+    let flood_ports = Vec::from_iter(flood.iter().map(get_port));
+    while list_client_ports(port.address.port()).iter().any(|own| !flood_ports.contains(own)) {
+        assert!(std::time::Instant::now() < deadline, "the client has not read the notice");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
     send_request(&requests[1]);
     let (ids, received): (Vec<_>, Vec<_>) = port.wait_for_requests(2).into_iter().unzip();
     assert!(ids.iter().all(|&id| id > detached_id), "{ids:?} after {detached_id}");
