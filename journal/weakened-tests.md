@@ -190,25 +190,25 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 
 ### Still weaker
 
-| Test | Verdict |
+| Test | Why |
 |---|---|
-| `overloaded_executors_…`, twofold | Its limit was changed after it failed with 2,494 a second: from 90% of 2,800 for one run to a mean of 93% for three. That had no floor, so each run must now reach 89%. It hides no regression: 32 seeds gave 2,520 to 2,983 (mean 2,689) at f09f054 and 2,494 to 2,980 (mean 2,703) now, and 26 were equal |
-| `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial` |
-| `reports_lost_records_of_the_log` | The emptied last file is restored in `a_reader_reports_a_lost_end_of_the_log`: [B381](bugs/b381-emptied-last-log-file.md) |
-| Three tests of 0.2.0's padded quotation marks | Restored in `padded_quotes.rs`. Such a cell is now refused |
-| B291's expected failure | Its plan passes under the new timing, without a fix |
-| `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files |
-| `request_just_after_the_heartbeats_…` | It ran version 3 on purpose. A second ordering can now hide what it looks for |
-| `rejoined_member_is_overdue_…` | Only simulated runs check it, not block by block |
-| Unit tests of rules 1 to 4 | Only the samples and the conversion's tests run the copy in `migration`. Eight of its files were compared with f09f054, and no change of a rule was found |
-| Payment files | The property test sends no returns and has no old results. No test makes the import of an old verdict fail |
+| `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial`, which is gone. The learner now compares protocols over three samples |
+| `request_just_after_the_heartbeats_…` | It ran version 3 on purpose, which no replica executes any more. A second ordering can now hide what it looks for |
+| `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files. In a small history the scrub [now comes soon](bugs/b191-deleted-archive-files.md); in a large one it cannot |
+| `test_feed_uses_another_archive_…` | It allows 240 s instead of its script's 60 s, because no test asserts on the machine's speed. It has four archives, since pruning needs a quorum of them |
+| `rejoined_member_is_overdue_…` | Only simulated runs check it, not block by block. Nobody has tried to restore it |
+| Unit tests of rules 1 to 4 | Only the samples and the conversion's tests run the copy in `migration`, which never changes. Eight of its files were compared with f09f054, and no change of a rule was found. Nobody has tried to port the tests |
+| Payment files | The property test sends no returns and has no old results. No test makes the import of an old verdict fail. Nobody has tried to add these |
+
+Four earlier rows are resolved. Each run of `overloaded_executors_…` must reach 90% again; its limit had been lowered after it failed with 2,494 a second, although 32 seeds showed no regression.
+`a_reader_reports_a_lost_end_of_the_log` and `padded_quotes.rs` restore the emptied last log file and 0.2.0's padded quotation marks. [B291](bugs/b291-correct-leader-is-barred.md) has a fix and its tests.
 
 ### Sound
 
 - **Stored plans.** Fourteen were regenerated with the same required marks, and each original still runs unchanged. Another lost a mark that only `partial` reached. Four plans name `partial`, and so run as `coded`.
 - **Features that are gone:** custody acks, holds, substitutes, spot checks, `partial`, results as state, the comparison of archives, and the client's search for late returns.
 - **Expectations that follow a new rule:** an undated repeat does not extend a rejection, a gap that no peer fills lowers the margin, and a start resumes at half of the reserve.
-- **`permits_gaps`** skips the final audit in three transfer tests. The earlier audit did not cover their blocks.
+- **`permits_gaps`** skips the final audit in three transfer tests, whose blocks the earlier audit did not cover. It also applies to one test of `storage_faults.rs`, and to simulated scenario files.
 - **The expected failures of B190, K27's guess and K28** became documented limits.
 
 ## History tests deleted since f09f054, and the changes up to f3225776
@@ -279,3 +279,39 @@ A model that had written none of these checks reviewed them.
 | T17 | Seed 5202695 failed because a failed open counted as damage, which only one of two checks excused. | The product waits for a descriptor instead, so neither check has an exemption. |
 | T17 | Seed 5206361 required the archive of a member whose first attestation its own replica had not executed yet. | A rebuild requires it if the member had attested before its loss. `check_margins` covers a later attestation. |
 | T17 | One sample in which all replicas were ready ended the recovery. | They must stay ready for as long as they took to become so, up to 5 s, and the message names the unready ones. |
+
+## T13 to T16: lost checks, and tests that depended on the machine
+
+A model that had written none of these tests listed them at 50cf523a, and other models changed them.
+
+**T13.** B600, B603 to B605, B700 and B701 have fixes with tests. So have parts of B153 and [B601](bugs/b601-feeds-fall-behind.md), whose entries say what remains.
+[K23](bugs/k23-overload-stall.md) is an expected failure in virtual time. No test shows [B602](bugs/b602-slower-tail-on-hosts.md), since the simulator does not.
+
+**T14.** The property test of payment files runs 400 seeds again, and has the control `rows_are_paid_twice_without_declarations`.
+
+| Id | Lost check | Now |
+|---|---|---|
+| T15 | B1: the others prune with one archive | `test_only_archive_of_waived_blocks_has_no_margin` |
+| T15 | B191: the default scrub | `test_default_scrub_soon_finds_damage_in_a_small_history_and_its_states` |
+| T15 | B249: a resend with a new date | In `test_an_expired_instant_payment_gets_its_first_result` |
+| T15 | B289: a source that lacks its files for a while | `test_margin_is_low_until_a_source_has_the_shards_again` |
+| T15 | The payee's backlog lowers no margin | `test_slow_payee_…` checks every member's health after each file |
+| T16 | The secrecy of a block's salt | `a_terminal_gets_neither_the_salt_of_a_block_nor_its_inputs`, for nine kinds of query |
+| T16 | `check_feeds` ignored foreign rows of the lab's load | It rejects them, and a test gives it one |
+| T16 | `receipt-in-the-last-tick.json` passed without its fix | `no_replica_runs_in_the_tick_that_finishes_a_run` fails without it |
+| T16 | The upgrade tests had no direct writes | Only the test that damages a running log lacks them |
+| T16 | `rewards_correct_the_replay_of_leaderless_…` had gained 30 ms | Its reports claim a jitter that predicts those 30 ms, so without them the error is halved, and the test fails. It now also runs without both |
+| T16 | `stall_us` of full disks; the first audit and the `status` of an import; a lower bound in `test_restore_reports_each_gap_…` | Restored. The lower bound is one, because the test cannot choose the lanes |
+| T16 | `run_overload` had 12 s, and outdated capacities | 6 s. The links' capacity is 2,350 instead of 1,950, and the interfaces' 1,700 instead of 1,400 |
+
+| Dependence on the machine | Now |
+|---|---|
+| Below 8 GiB of free space, replicas stopped repairing | The harnesses set `reserve_bytes` to at most 128 MiB. The tests of a full tmpfs keep the default's value |
+| `lab_smoke` was meant to run alone, but nextest ran it beside all others | It takes every thread, after them |
+| Two tests of `lab_run` had 10 and 6 s until `--start-at` | 60 and 30 s. Their faults and assertions are the same |
+| The back office skips the closes that it is late for, and one day deletes nothing | A run with under three days is repeated for longer. Every run must pass the other assertions |
+| `lifetimes.rs` had to pay within 5 s | A setup that misses its lifetime is repeated with new references, up to ten times |
+| The dashboard's tests failed on a warning of a slow disk or a high latency | They accept those two |
+| A detached client had 500 ms to read its notice | The test waits until the client has closed its socket |
+| `net_positions_include_…` asserted nothing after a slow call | It repeats the call until one is fast, and fails otherwise |
+| `test_restore_reports_each_gap_…` failed with 11 missing requests instead of 10, when one was in two batches | It allows one more for each such request, and is exact without any |

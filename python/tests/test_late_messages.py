@@ -1,6 +1,7 @@
 """Deliveries of a message after the end of a lifetime."""
 
 import datetime
+import re
 import time
 import uuid
 
@@ -58,6 +59,10 @@ def test_an_expired_instant_payment_gets_its_first_result(network, pay_text):
     assert pay_text(0, text.replace(">Creditor<", ">Other<")).status != "settled"
     unsent = pay_text(0, text.replace("<UETR>abc", "<UETR>abd"))
     assert (unsent.status, unsent.code) == ("unknown", "payment_expired")
+    # A hub may resend with a new acceptance time, which would still be within its lifetime.
+    resent_at = datetime.datetime.now(datetime.UTC) + datetime.timedelta(seconds=LIFETIME_S)
+    resent = pay_text(0, re.sub("(?<=<AccptncDtTm>)[^<]*", resent_at.isoformat(), text))
+    assert resent.position == first.position or resent.status == "unknown", resent
     assert network.read_credit("1-1") == credit
 
 
