@@ -13,6 +13,7 @@ Banks install 0.6.0 one at a time, so a fix that changes a block's result waits 
 | `discounts_loaded_trials` | [B245](bugs/b245-load-during-trials.md) | None |
 | `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
 | `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
+| `separates_lane_excess` | [B1022](bugs/b1022-one-lane-fills-quota.md) | One more key among each period's bytes by lane |
 
 The new state has snapshot items of its own, which only a block of version 6 creates. So a snapshot of version 5 keeps its bytes.
 

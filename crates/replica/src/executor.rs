@@ -277,8 +277,10 @@ impl TentativeBlock {
             commitments: commitments.cloned(),
             decision: decision.into(),
         };
-        for lane in
-            state.history.add_block(&block, header_digest, &batches, time_step).list_members()
+        for lane in state
+            .history
+            .add_block(&block, header_digest, &batches, time_step, state.get_rules())
+            .list_members()
         {
             state.members[usize::from(lane)]
                 .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));

@@ -46,6 +46,8 @@ pub struct Rules {
     pub archives_partial_segments: bool,
     /// A cut's timestamp is proposed and checked by the range of the members' clocks, not their median.
     pub tolerates_clock_spread: bool,
+    /// What a lane carries above its limit leaves the others at least a quarter of theirs.
+    pub separates_lane_excess: bool,
 }
 
 impl Rules {
@@ -61,6 +63,7 @@ impl Rules {
             moves_close_with_zone: has_version_6,
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,
+            separates_lane_excess: has_version_6,
         }
     }
 }

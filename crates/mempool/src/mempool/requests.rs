@@ -70,10 +70,11 @@ impl Mempool {
             return Err(Refusal::NotReady);
         }
         if self.producer.lacks_space(&self.context) || self.refused_banks.contains(&bank) {
-            // Other banks could use up the reserve with such requests.
-            let is_exempt =
-                bank == self.context.keyring.get_own_bank() && limits_history(&request.operation);
-            return (is_exempt && self.producer.push_exempt_request(now, request))
+            // A terminal's request would be rejected, after taking the turn of its own revocation.
+            let is_exempt = id.is_administration
+                && limits_history(&request.operation)
+                && request.get_remittance().is_empty();
+            return (is_exempt && self.producer.push_exempt_request(&self.context, bank, request))
                 .then_some(())
                 .ok_or(Refusal::Busy);
         }

@@ -2,6 +2,7 @@
 
 mod acks;
 mod entry_queue;
+mod exemptions;
 mod fetches;
 mod keys;
 mod production;

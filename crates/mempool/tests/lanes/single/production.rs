@@ -79,8 +79,9 @@ fn full_disk_seals_only_what_can_free_it() {
     assert_eq!([29 * SECOND, SECOND].map(|delay| get_position(&mut fixture, delay)), [1, 2]);
     fixture.mempool.submit_control(fixture.now, Control::ArchivedHeight(1));
     assert_eq!(get_position(&mut fixture, SECOND), 3);
-    let results = [1, 0, 0]
-        .map(|bank| fixture.mempool.submit_request(fixture.now, BankId(bank), proposal.clone()));
+    let results =
+        [Mempool::submit_request, Mempool::submit_administration, Mempool::submit_administration]
+            .map(|submit| submit(&mut fixture.mempool, fixture.now, BankId(0), proposal.clone()));
     assert_eq!(results, [Err(Refusal::Busy), Ok(()), Err(Refusal::Busy)]);
     assert_eq!([SECOND; 2].map(|delay| get_position(&mut fixture, delay)), [4, 4]);
 }
@@ -97,7 +98,7 @@ fn bank_over_its_quota_can_freeze_but_not_unfreeze() {
         let operation = wulan_types::Operation::Bank(action.into());
         let request =
             Request::sign(&*signer, &fixture.keys.committee.cluster_id, 0, operation, &[]);
-        fixture.mempool.submit_request(fixture.now, BankId(0), request.unwrap())
+        fixture.mempool.submit_administration(fixture.now, BankId(0), request.unwrap())
     });
     assert_eq!(results, [Err(Refusal::Busy), Ok(())]);
 }

@@ -21,7 +21,7 @@ use wulan_types::{
 };
 
 use self::segments::{SegmentPages, SegmentSummary};
-use self::usage::Usage;
+use self::usage::{FreeSpace, Usage};
 use crate::ledger_time::MAX_CLOCK_STEP;
 
 const MAX_SEGMENT_BYTES: u64 = 256 << 20;
@@ -209,7 +209,9 @@ impl HistoryState {
     }
 
     fn compute_usage_limit(&self) -> Option<u64> {
-        self.policy.quota_bytes.map(|quota_bytes| self.usage.compute_limit(quota_bytes))
+        self.policy
+            .quota_bytes
+            .map(|quota_bytes| self.usage.compute_free_space(quota_bytes).get_limit())
     }
 
     pub fn is_lane_over_quota(&self, lane: ReplicaId) -> bool {
@@ -245,6 +247,7 @@ impl HistoryState {
         digest: Digest,
         batches: &[Arc<Batch>],
         time_step: Micros,
+        rules: Rules,
     ) -> ReplicaSet {
         let height = block.header.height;
         // A larger step is an outage or a common error of the clocks, which must expire nothing.
@@ -260,7 +263,7 @@ impl HistoryState {
         if self.closed_height + 1 == height {
             self.opened_at = self.age_clock;
         }
-        let violators = self.add_batches(height, batches, age_step);
+        let violators = self.add_batches(height, batches, age_step, rules);
         if changes_keys
             || self.open_bytes >= MAX_SEGMENT_BYTES
             || height - self.closed_height >= MAX_SEGMENT_BLOCKS
@@ -298,12 +301,16 @@ impl HistoryState {
         height: Height,
         batches: &[Arc<Batch>],
         age_step: Micros,
+        rules: Rules,
     ) -> ReplicaSet {
         let allowance = EXCESS_BYTES_PER_S * age_step / SECOND;
         for member in &mut self.members {
             member.excess_bytes = member.excess_bytes.saturating_sub(allowance);
         }
-        let (limit, mut violators) = (self.compute_usage_limit(), ReplicaSet::default());
+        let mut space =
+            self.policy.quota_bytes.map(|quota_bytes| self.usage.compute_free_space(quota_bytes));
+        let (limit, mut violators) =
+            (space.as_ref().map(FreeSpace::get_limit), ReplicaSet::default());
         for batch in batches {
             let lane = batch.id.lane;
             let byte_count =
@@ -315,7 +322,10 @@ impl HistoryState {
                     violators.insert(lane);
                 }
             }
-            self.usage.add_lane_bytes(height, lane, byte_count);
+            match space.as_mut().filter(|_| rules.separates_lane_excess) {
+                Some(space) => self.usage.add_limited_bytes(height, lane, byte_count, space),
+                None => self.usage.add_lane_bytes(height, lane, byte_count),
+            }
             self.open_bytes += byte_count;
         }
         violators

@@ -56,7 +56,8 @@ impl Fixture {
             net_positions: Vec::new(),
             decision: self.decision.take().into(),
         };
-        let violators = self.state.add_block(&block, Digest::default(), batches, time_step);
+        let violators =
+            self.state.add_block(&block, Digest::default(), batches, time_step, self.rules);
         self.state.raise_watermark(self.rules);
         violators
     }
@@ -287,6 +288,21 @@ fn ten_flooding_lanes_leave_the_bank_that_they_blame_a_share_of_each_other_lane(
     flood_lanes(&mut state, BankId(0), 0..21);
     let bank_bytes = state.count_retained_bytes() - 81_000_000;
     assert!(bank_bytes > 9_000_000, "bank_bytes is {bank_bytes} of 19 MB");
+}
+
+#[test]
+fn excess_of_one_lane_leaves_the_others_their_quota_from_version_6() {
+    for (version, is_other_lane_refused) in [(5, true), (6, false)] {
+        let policy = RetentionPolicy { quota_bytes: Some(5_000_000), ..Default::default() };
+        let mut fixture = Fixture::new(4, policy, 0);
+        fixture.rules = Rules::from_version(version);
+        fixture.state.usage.add_lane_bytes(1, 0, 10_000);
+        fixture.add_block(0, Vec::new(), &vec![create_batch(3); 10]);
+        fixture.add_block(0, Vec::new(), &[create_batch(3)]);
+        assert_eq!(fixture.state.count_retained_bytes() / 1_000_000, 10);
+        assert!(fixture.state.is_lane_over_quota(3));
+        assert_eq!(fixture.state.is_lane_over_quota(0), is_other_lane_refused, "version {version}");
+    }
 }
 
 #[test]

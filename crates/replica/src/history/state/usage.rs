@@ -13,6 +13,8 @@ use wulan_types::{BankId, Height, ReplicaId, get_fault_bound};
 const FREE_SPACE_FACTOR: u64 = 4;
 /// Beyond this count, the two smallest neighbours merge.
 const MAX_PERIOD_COUNT: usize = 24;
+/// Stands for a lane in `lane_bytes`, and holds what all lanes have carried above their limits.
+const EXCESS_LANE: ReplicaId = ReplicaId::MAX;
 
 /// The usage of some consecutive segments. It counts until the watermark has passed them all.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -60,6 +62,20 @@ impl UsagePeriod {
     }
 }
 
+/// What remains of the quota.
+pub(super) struct FreeSpace {
+    bytes: u64,
+    bytes_without_excess: u64,
+}
+
+impl FreeSpace {
+    /// Returns the most that one bank or lane may use. The excess of lanes lowers it, so that correct
+    /// ones keep to the quota together, but to no less than a quarter, so that a faulty one stops no other.
+    pub fn get_limit(&self) -> u64 {
+        (FREE_SPACE_FACTOR * self.bytes).max(self.bytes_without_excess)
+    }
+}
+
 /// The last period is open.
 #[derive(Clone, Default)]
 pub(super) struct Usage(pub VecDeque<Arc<UsagePeriod>>);
@@ -76,6 +92,28 @@ impl Usage {
         let period = self.get_open_period();
         period.last_height = height;
         add_bytes(&mut period.lane_bytes, lane, byte_count);
+    }
+
+    /// Adds `byte_count` to `lane` until it is above the limit of `space`, and the rest to no lane.
+    pub fn add_limited_bytes(
+        &mut self,
+        height: Height,
+        lane: ReplicaId,
+        byte_count: u64,
+        space: &mut FreeSpace,
+    ) {
+        // Each byte also lowers the limit, by its factor.
+        let lane_bytes = self.count_lane_bytes(lane);
+        let count_headroom = |factor: u64, free_bytes: u64| {
+            (factor * free_bytes).checked_sub(lane_bytes).map_or(0, |gap| gap / (factor + 1) + 1)
+        };
+        let headroom = count_headroom(FREE_SPACE_FACTOR, space.bytes)
+            .max(count_headroom(1, space.bytes_without_excess));
+        let charged_bytes = byte_count.min(headroom);
+        space.bytes = space.bytes.saturating_sub(byte_count);
+        space.bytes_without_excess = space.bytes_without_excess.saturating_sub(charged_bytes);
+        self.add_lane_bytes(height, lane, charged_bytes);
+        self.add_lane_bytes(height, EXCESS_LANE, byte_count - charged_bytes);
     }
 
     pub fn add_bank_bytes(&mut self, lane: ReplicaId, bank: BankId, byte_count: u64) {
@@ -106,9 +144,13 @@ impl Usage {
         self.0.iter().filter_map(|period| period.lane_bytes.get(&lane)).sum()
     }
 
-    /// Returns the most that one bank or lane may use.
-    pub fn compute_limit(&self, quota_bytes: u64) -> u64 {
-        FREE_SPACE_FACTOR * quota_bytes.saturating_sub(self.count_bytes())
+    pub fn compute_free_space(&self, quota_bytes: u64) -> FreeSpace {
+        let used_bytes = self.count_bytes();
+        let charged_bytes = used_bytes - self.count_lane_bytes(EXCESS_LANE);
+        FreeSpace {
+            bytes: quota_bytes.saturating_sub(used_bytes),
+            bytes_without_excess: quota_bytes.saturating_sub(charged_bytes),
+        }
     }
 
     /// Lists the banks that the member `own_id` refuses under `limit`.

@@ -1,0 +1,88 @@
+//! Which requests pass a quota or a full disk.
+
+use super::*;
+use wulan_types::BankAction;
+
+fn sign_revocation(fixture: &Fixture, role: &str, bank: u16, remittance: &[u8]) -> Request {
+    let terminal = fixture.keys.create_signer("terminal", bank, 0).get_public_key();
+    let operation = Operation::Bank(BankAction::RevokeTerminal { terminal }.into());
+    let signer = fixture.keys.create_signer(role, bank, 0);
+    Request::sign(&*signer, &Digest::default(), fixture.now, operation, remittance)
+        .expect("the request is small")
+}
+
+fn submit_revocation(fixture: &mut Fixture, role: &str, bank: u16) -> bool {
+    let request = sign_revocation(fixture, role, bank, &[]);
+    let submit =
+        if role == "admin" { Mempool::submit_administration } else { Mempool::submit_request };
+    submit(&mut fixture.mempool, fixture.now, BankId(bank), request).is_ok()
+}
+
+fn create_refusing_fixture() -> Fixture {
+    let mut fixture = Fixture::new(MempoolConfig::default());
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.set_refused_banks([0, 1, 4].map(BankId).into());
+    fixture
+}
+
+fn count_sealed_requests(fixture: &mut Fixture, delay: Micros) -> usize {
+    fixture.run_iteration(delay).sealed.iter().map(|batch| batch.requests.len()).sum()
+}
+
+#[test]
+fn each_refused_bank_has_its_own_exemption_which_no_terminal_takes() {
+    let mut fixture = create_refusing_fixture();
+    for bank in [0, 1, 4] {
+        let results =
+            ["terminal", "admin", "admin"].map(|role| submit_revocation(&mut fixture, role, bank));
+        assert_eq!(results, [false, true, false], "bank {bank}");
+    }
+    assert_eq!(count_sealed_requests(&mut fixture, SECOND), 3);
+    assert!(submit_revocation(&mut fixture, "admin", 4));
+}
+
+#[test]
+fn exempt_request_is_sealed_beside_requests_of_other_banks() {
+    let mut fixture = create_refusing_fixture();
+    let request = fixture.create_request();
+    fixture.mempool.handle_forward_verified(fixture.now, 2, vec![request]);
+    assert!(submit_revocation(&mut fixture, "admin", 0));
+    assert_eq!(fixture.run_iteration(0).sealed[0].requests.len(), 2);
+}
+
+#[test]
+fn request_with_a_remittance_is_not_exempt() {
+    let mut fixture = create_refusing_fixture();
+    let request = sign_revocation(&fixture, "admin", 0, &[0; 100]);
+    assert_eq!(
+        fixture.mempool.submit_administration(fixture.now, BankId(0), request),
+        Err(Refusal::Busy)
+    );
+}
+
+#[test]
+fn large_exempt_request_delays_the_next_one() {
+    let mut fixture = create_refusing_fixture();
+    let admin = fixture.keys.create_signer("admin", 4, 0);
+    let action = ConsortiumAction::SetRetention(Default::default());
+    let operation = fixture.keys.approve_action(action, 0, vec![admin.clone(); 12]);
+    let request = Request::sign(&*admin, &Digest::default(), 0, operation, &[]).unwrap();
+    assert_eq!(request.get_bytes().len().div_ceil(512), 3);
+    fixture.mempool.submit_administration(fixture.now, BankId(4), request).unwrap();
+    let results = [2 * SECOND, SECOND].map(|delay| {
+        fixture.run_iteration(delay);
+        submit_revocation(&mut fixture, "admin", 4)
+    });
+    assert_eq!(results, [false, true]);
+}
+
+#[test]
+fn full_disk_takes_one_revocation_of_another_bank_in_ten_seconds() {
+    let mut fixture = create_refusing_fixture();
+    fixture.mempool.set_environment(&Environment { is_disk_full: true, ..Environment::default() });
+    let sealed_counts = [9 * SECOND, SECOND, SECOND].map(|delay| {
+        submit_revocation(&mut fixture, "admin", 4);
+        count_sealed_requests(&mut fixture, delay)
+    });
+    assert_eq!(sealed_counts, [1, 0, 1]);
+}
