@@ -12,6 +12,7 @@ mod clock;
 mod cluster;
 mod connection;
 mod currency;
+mod day_heights;
 mod encryption;
 mod key_refresh;
 mod liquidity;

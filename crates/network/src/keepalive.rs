@@ -1,4 +1,4 @@
-//! Detection of dead TCP connections between terminals and replicas.
+//! Detection of dead TCP connections between terminals and replicas, and of HTTP callers.
 
 use std::io;
 use std::time::Duration;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use wulan_types::{
-    AccountId, Digest, Disclosure, EncryptionKeys, Entry, Envelope, KeyDirectory, Micros,
+    AccountId, BankId, Digest, Disclosure, EncryptionKeys, Entry, Envelope, KeyDirectory, Micros,
     PaymentKey, Posting, ReadingKey, Receipt, Remittance, RequestId, SECOND, hash_value,
 };
 
@@ -128,6 +128,27 @@ impl RemittanceKeys {
 
     pub fn has_reading_key(&self) -> bool {
         self.reading_keys.find_key(|_| true).is_some()
+    }
+
+    /// Fails if these keys lack the one to which `directory` has others encrypt for `bank`, also
+    /// after their file is read again.
+    pub fn check_reading_key(
+        &self,
+        directory: &KeyDirectory,
+        bank: BankId,
+    ) -> Result<(), EncryptionError> {
+        let published = directory.banks.get(usize::from(bank)).and_then(|slot| slot.current);
+        let is_loaded = |key| self.reading_keys.find_key(|pair| pair.public_key == key).is_some();
+        if published.is_none_or(|published| is_loaded(published.keys.reading_key)) {
+            return Ok(());
+        }
+        let path = match &self.reading_keys.file {
+            Some((kind, path)) => kind.read_file(path).map(|_| path.clone())?,
+            None => SecretKind::Reading.get_file_name().into(),
+        };
+        let cause =
+            std::io::Error::other(format!("it lacks the key that bank {bank} has published"));
+        Err(EncryptionError::KeyFile { path, cause })
     }
 
     /// Lists the public keys of the loaded reading keys.

@@ -12,7 +12,7 @@ const COMPARISON_INTERVAL: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub(crate) struct FeedSource {
     /// The first block with running hashes, once a page has started before it.
-    pub(super) first_proven_height: Height,
+    pub(crate) first_proven_height: Height,
     /// The replica that finished the last page, and whether that page reached the latest block.
     last_page: Option<(ReplicaId, bool)>,
     compared_at: Option<Instant>,

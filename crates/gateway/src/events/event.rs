@@ -4,8 +4,8 @@ use std::fmt::{Display, Write};
 
 use wulan_payment_file::iso20022::{Document, TransactionStatus, append_escaped};
 use wulan_types::{
-    AccountId, Alert, AlertRule, BankId, Entry, Movement, Outcome, RecallKind, Remittance, RowKind,
-    StatementRow,
+    AccountId, Alert, AlertRule, BankId, Day, Entry, EntryPosition, Height, Movement, Outcome,
+    RecallKind, Remittance, RowKind, StatementRow,
 };
 
 use super::Cursor;
@@ -14,9 +14,37 @@ use super::time::convert_time;
 use crate::terminal::Settings;
 
 const START: &str = "<Event xmlns=\"urn:wulan:event:1\"";
+/// A shorter event has at most 25,000 references.
+const MAX_UNCHANGED_BYTES: usize = 100_000;
+
+pub(super) struct Event {
+    pub position: EntryPosition,
+    pub is_close: bool,
+    /// Its lines after the id.
+    pub text: String,
+}
 
 pub(super) fn format_checkpoint(cursor: Cursor) -> String {
     format!("id: {cursor}\nevent: checkpoint\ndata: {START} type=\"checkpoint\"/>\n\n")
+}
+
+/// Returns the close of a `day` that ended with the block at `height`, which has no row for it.
+pub(super) fn create_old_close(day: Day, height: Height) -> Event {
+    let position = EntryPosition { height, index: u32::MAX };
+    let text = format!(
+        "event: close\ndata: {START} type=\"close\" position=\"{position}\" day=\"{day}\"></Event>\n\n"
+    );
+    Event { position, is_close: true, text }
+}
+
+/// Java's parser counts each named reference against a limit of 100,000 for a document, but no numeric one.
+fn limit_named_references(text: String) -> String {
+    if text.len() < MAX_UNCHANGED_BYTES {
+        return text;
+    }
+    let references =
+        [("&lt;", "&#60;"), ("&gt;", "&#62;"), ("&quot;", "&#34;"), ("&amp;", "&#38;")];
+    references.into_iter().fold(text, |text, (name, number)| text.replace(name, number))
 }
 
 /// Returns `None` for a row that the hub of `bank` has caused itself.
@@ -59,10 +87,14 @@ impl EventWriter<'_> {
         self.append_value(name, self.settings.rules.currency.format_amount(amount));
     }
 
-    pub fn append_row(&mut self, row: &StatementRow, remittance: Option<&Remittance>) {
+    pub fn create_event(
+        mut self,
+        row: &StatementRow,
+        remittance: Option<&Remittance>,
+    ) -> Option<Event> {
         let StatementRow { position, ledger_time, entry } = row;
-        let Some(event_type) = get_event_type(entry, self.bank) else { return };
-        _ = write!(self.text, "id: {position}\nevent: {event_type}\ndata: {START}");
+        let event_type = get_event_type(entry, self.bank)?;
+        _ = write!(self.text, "event: {event_type}\ndata: {START}");
         self.append_value("type", event_type);
         self.append_value("position", position);
         self.append_value("time", format_args!("{:.6}", convert_time(*ledger_time)));
@@ -74,6 +106,8 @@ impl EventWriter<'_> {
             self.text.push('>');
         }
         self.text.push_str("</Event>\n\n");
+        let is_close = entry.get_closed_day().is_some();
+        Some(Event { position: *position, is_close, text: limit_named_references(self.text) })
     }
 
     fn append_payment(

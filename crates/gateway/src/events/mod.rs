@@ -2,6 +2,8 @@
 
 mod cursor;
 mod event;
+mod old_days;
+mod order;
 mod substitute;
 mod time;
 
@@ -9,12 +11,14 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use wulan_client::{ClientError, FeedOptions, FeedStream, VerifiedPage};
+use wulan_client::{Client, ClientError, FeedOptions, FeedStream, VerifiedPage};
 use wulan_payment_file::RunError;
 use wulan_types::{BankId, EntryPosition, Outcome, PageScope};
 
 pub(crate) use self::cursor::Cursor;
-use self::event::EventWriter;
+use self::event::{Event, EventWriter};
+use self::old_days::OldDays;
+use self::order::EventOrder;
 use crate::reservations::ReservationIndex;
 use crate::terminal::{RETRY_DELAY, Settings, Terminal};
 
@@ -25,26 +29,40 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(60);
 
 enum EventPage {
     Written {
-        text: String,
+        events: Vec<Event>,
         next: EntryPosition,
     },
-    /// Its events need a newer directory.
+    /// Its events need a newer directory, or a remittance may need a newer reading key.
     Unwritten(VerifiedPage),
 }
 
 impl EventPage {
     fn write_events(verified: &VerifiedPage, bank: BankId, settings: &Settings) -> Self {
-        let mut writer = EventWriter { text: String::new(), bank, settings };
-        for (row, remittance) in verified.page.rows.iter().zip(&verified.remittances) {
-            writer.append_row(row, remittance.as_ref());
-        }
-        Self::Written { text: writer.text, next: verified.page.next }
+        let rows = verified.page.rows.iter().zip(&verified.remittances);
+        let events = rows.filter_map(|(row, remittance)| {
+            EventWriter { text: String::new(), bank, settings }
+                .create_event(row, remittance.as_ref())
+        });
+        Self::Written { events: events.collect(), next: verified.page.next }
     }
+}
+
+/// Returns whether a remittance for `bank` is still encrypted.
+fn has_unreadable_credit(verified: &VerifiedPage, bank: BankId) -> bool {
+    verified.page.rows.iter().zip(&verified.remittances).any(|(row, remittance)| {
+        remittance.as_ref().is_some_and(|own| own.is_encrypted())
+            && row.entry.operation.get_endpoints().is_some_and(|(_, to, _)| to.bank == bank)
+    })
 }
 
 pub(crate) struct EventStream {
     terminal: Arc<Terminal>,
+    client: Client,
     feed: FeedStream<EventPage>,
+    /// Where the next page of `feed` starts.
+    start: EntryPosition,
+    order: EventOrder,
+    old_days: OldDays,
     /// Taken from `feed`, and kept if the wait for the directory is cancelled.
     page: Option<EventPage>,
     /// When the hub last got a cursor.
@@ -63,7 +81,7 @@ impl EventStream {
         let convert_page = move |verified: VerifiedPage| {
             let page = &verified.page;
             if page.rows.is_empty() {
-                return EventPage::Written { text: String::new(), next: page.next };
+                return EventPage::Written { events: Vec::new(), next: page.next };
             }
             for row in &page.rows {
                 if let Outcome::Reserved { deadline } = row.entry.outcome
@@ -76,7 +94,8 @@ impl EventStream {
                     reservations.add_reservation(transfer, row.position, deadline);
                 }
             }
-            match shared_terminal.find_current_settings() {
+            let settings = shared_terminal.find_current_settings();
+            match settings.filter(|_| !has_unreadable_credit(&verified, bank)) {
                 Some(settings) => EventPage::write_events(&verified, bank, &settings),
                 None => EventPage::Unwritten(verified),
             }
@@ -86,6 +105,10 @@ impl EventStream {
         Self {
             terminal,
             feed: client.stream_feed_with(PageScope::Bank(bank), options, convert_page),
+            client,
+            start,
+            order: EventOrder::new(cursor),
+            old_days: OldDays::default(),
             page: None,
             advanced_at: Instant::now(),
         }
@@ -108,12 +131,35 @@ impl EventStream {
                         }
                     };
                     let bank = self.terminal.get_bank();
+                    // The hub would book an unreadable event for good, and never get its message.
+                    if has_unreadable_credit(verified, bank) {
+                        let directory = self.client.refresh_key_directory().await?;
+                        self.client.get_remittance_keys().check_reading_key(&directory, bank)?;
+                        for (row, remittance) in
+                            verified.page.rows.iter().zip(&mut verified.remittances)
+                        {
+                            if let Some(remittance) =
+                                remittance.as_mut().filter(|own| own.is_encrypted())
+                            {
+                                self.client.decrypt_remittance(&row.entry, remittance);
+                            }
+                        }
+                    }
                     self.page = Some(EventPage::write_events(verified, bank, &settings));
                 }
-                Some(EventPage::Written { text, next }) => {
-                    let result = (std::mem::take(text), *next);
-                    self.page = None;
-                    return Ok(result);
+                Some(EventPage::Written { events, next }) => {
+                    let next = *next;
+                    if self.start != EntryPosition::OLDEST_RETAINED {
+                        let (client, bank) = (&self.client, self.terminal.get_bank());
+                        let heights =
+                            self.start.height..next.height.min(client.get_first_proven_height());
+                        let read_day_heights = |day| client.read_day_heights(bank, day);
+                        events.extend(self.old_days.list_closes(heights, read_day_heights).await?);
+                        events.sort_by_key(|event| event.position);
+                    }
+                    let text = self.order.format_page(std::mem::take(events), next);
+                    (self.start, self.page) = (next, None);
+                    return Ok((text, next));
                 }
             }
         }
@@ -122,7 +168,10 @@ impl EventStream {
     /// Returns the events of the next page, which may have none.
     pub async fn read_page(&mut self) -> Result<Bytes, ClientError> {
         let (mut text, next) = self.receive_text().await?;
-        if text.is_empty() && self.advanced_at.elapsed() >= CHECKPOINT_INTERVAL {
+        if text.is_empty()
+            && self.advanced_at.elapsed() >= CHECKPOINT_INTERVAL
+            && self.order.is_complete_before(next)
+        {
             text = event::format_checkpoint(Cursor::from_next_position(next));
         }
         if !text.is_empty() {

@@ -66,7 +66,9 @@ pub(super) async fn stream_events(
         .map_err(|_| Problem::new(ProblemKind::Overload, "too many streams are open"))?;
     state.terminal.read_settings().await.map_err(Problem::from_outage)?;
     let mut events = EventStream::new(state.terminal.clone(), state.reservations.clone(), cursor);
-    let first_page = events.read_page().await.map_err(convert_error)?;
+    let first_page = (events.read_page().await)
+        .inspect_err(|error| tracing::warn!(%error, "refusing a stream of events"))
+        .map_err(convert_error)?;
     let later_chunks = stream::unfold((events, permit), |(mut events, permit)| async move {
         // The hub gets the error's status when it reconnects.
         let chunk = events
@@ -83,6 +85,8 @@ pub(super) async fn stream_events(
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream; charset=utf-8"),
         (header::CACHE_CONTROL, "no-store"),
+        // By default nginx holds events back until its buffer is full.
+        (header::HeaderName::from_static("x-accel-buffering"), "no"),
     ];
     Ok((headers, Body::from_stream(chunks)).into_response())
 }

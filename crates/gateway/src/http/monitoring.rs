@@ -30,7 +30,12 @@ async fn wait_for_read<T>(
 pub(super) async fn get_health(
     State(state): State<Arc<GatewayState>>,
 ) -> Result<&'static str, Problem> {
-    wait_for_read(state.terminal.read_settings()).await.map(|_| "ready\n")
+    let terminal = &state.terminal;
+    wait_for_read(terminal.read_settings()).await?;
+    let directory = terminal.select_ledger().cluster.get_key_directory();
+    let keys = terminal.select_ledger().client.get_remittance_keys();
+    keys.check_reading_key(&directory, terminal.get_bank()).map_err(Problem::from_outage)?;
+    Ok("ready\n")
 }
 
 pub(super) async fn get_liquidity(

@@ -39,11 +39,11 @@ paths:
         - name: after
           in: query
           description: The id of the last event that the hub has stored. 0:0 precedes the first block. The default is the oldest retained block.
-          schema: { $ref: "#/components/schemas/Position" }
+          schema: { $ref: "#/components/schemas/Cursor" }
         - name: Last-Event-ID
           in: header
           description: Like `after`, over which it prevails.
-          schema: { $ref: "#/components/schemas/Position" }
+          schema: { $ref: "#/components/schemas/Cursor" }
       responses:
         "200":
           description: Server-sent events, each with an `id`, its type as `event`, and one line of `data`, which is an Event.
@@ -113,6 +113,10 @@ components:
         application/xml:
           schema: { type: string }
   schemas:
+    Cursor:
+      type: string
+      pattern: "^[0-9]+:[0-9]+(:[0-9]+)?$"
+      examples: ["348:0"]
     Position:
       type: string
       pattern: "^[0-9]+:[0-9]+$"

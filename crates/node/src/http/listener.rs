@@ -79,6 +79,8 @@ impl Connections {
         let task_handle = handle.clone();
         let task = self.tasks.spawn(async move {
             let address = socket.peer_addr().ok();
+            // Otherwise a stream to a vanished caller lasts for as long as the send buffer has space.
+            _ = wulan_network::enable_keepalive(&socket);
             if let Err(error) = service.serve_socket(socket, acceptor, &task_handle).await {
                 tracing::debug!(?address, %error, "closed an HTTP connection");
             }
