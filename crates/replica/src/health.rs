@@ -166,6 +166,15 @@ impl HealthMonitor {
         now > lane.lane_advanced_at.min(inputs.certifier.certified_at) + STALL_TIMEOUT / 3
     }
 
+    /// Counts the members whose heartbeats are overdue, which no idle or unresponsive one's are.
+    pub fn count_stalled_lanes(&self, inputs: &HealthInputs, now: Micros) -> usize {
+        let lanes = (0..).zip(&self.members).filter(|&(id, lane)| {
+            now > lane.lane_advanced_at + STALL_TIMEOUT / 3
+                && !is_unresponsive(inputs.context, now, id)
+        });
+        lanes.count()
+    }
+
     /// Returns f minus the most faults that the cluster, or any one replica, has to tolerate.
     pub fn compute_fault_margin(&self, inputs: &HealthInputs, health: &[MemberHealth]) -> i64 {
         let faulty_members = list_faulty_members(health);

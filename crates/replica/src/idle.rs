@@ -61,6 +61,7 @@ pub(crate) struct Activity {
     /// Whether something waits for ledger time or epochs to pass.
     pub needs_time: bool,
     pub unresponsive_member_count: usize,
+    pub stalled_lane_count: usize,
 }
 
 #[derive(Default)]
@@ -70,6 +71,7 @@ pub(crate) struct IdleDetector {
     /// When the replica was last idle without pending work.
     pub unoccupied_at: Micros,
     unresponsive_member_count: usize,
+    stalled_lane_count: usize,
     clock_offset_us: i64,
     /// The current second, and the requests that were certified in it.
     request_count: (Micros, usize),
@@ -125,7 +127,11 @@ impl IdleDetector {
         if !self.is_idle && (was_paused || lacks_quorum) {
             self.certified_at = None;
         }
+        // Only peers may notice a fault between them. The own heartbeats then show whether it stalls all.
+        let has_lane_stalled = activity.stalled_lane_count
+            > std::mem::replace(&mut self.stalled_lane_count, activity.stalled_lane_count);
         if activity.needs_time
+            || (self.is_idle && has_lane_stalled)
             || is_stalled
             || activity.unresponsive_member_count != self.unresponsive_member_count
             || clock_offset_us.abs_diff(self.clock_offset_us) > MAX_CLOCK_DRIFT

@@ -167,6 +167,9 @@ impl Summary {
             epochs,
             seconds: list_seconds(&statistics),
         };
+        if let Some(end_s) = summary.find_early_end_s() {
+            summary.phases.iter_mut().for_each(|phase| phase.limit_rate_to_end(end_s));
+        }
         summary.warnings.extend(summary.phases.iter().filter_map(describe_send_lag));
         Ok(summary)
     }

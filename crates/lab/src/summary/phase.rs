@@ -118,6 +118,13 @@ impl PhaseSummary {
         self.end_s - self.start_s
     }
 
+    /// Takes the rate of a phase that a run's early end at `end_s` has cut over the part that ran.
+    pub(super) fn limit_rate_to_end(&mut self, end_s: f64) {
+        if self.start_s < end_s && end_s < self.end_s {
+            self.saved_per_s *= self.get_duration_s() / (end_s - self.start_s);
+        }
+    }
+
     /// Returns the indexes of the seconds that start in this phase.
     pub fn get_second_indexes(&self) -> Range<usize> {
         self.start_s.ceil() as usize..self.end_s.ceil() as usize
@@ -220,5 +227,15 @@ impl PhaseSummary {
         let mut view_changes: Vec<_> = replicas.iter().map(|usage| usage.view_changes).collect();
         view_changes.sort_unstable();
         self.view_changes = view_changes.get(view_changes.len() / 2).copied().unwrap_or(0);
+    }
+}
+
+#[test]
+fn rate_of_a_cut_phase_counts_only_the_seconds_that_ran() {
+    for (end_s, expected) in [(5.0, 6.0), (16.0, 50.0), (60.0, 6.0)] {
+        let mut phase =
+            PhaseSummary { start_s: 10.0, end_s: 60.0, saved_per_s: 6.0, ..Default::default() };
+        phase.limit_rate_to_end(end_s);
+        assert_eq!(phase.saved_per_s.round(), expected);
     }
 }

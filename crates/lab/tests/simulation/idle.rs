@@ -230,6 +230,17 @@ fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
     }
 }
 
+/// Replica 0 hears both ends of the broken link, and its next heartbeat is up to 30 s away.
+#[test]
+fn idle_replica_reports_a_stall_that_only_its_peers_notice() {
+    let mut plan = create_paused_plan(PBFT, 50.0, 2.0);
+    add_disruption(&mut plan, 3 * SECOND..48 * SECOND, create_fault(FaultKind::Crash, &[3]));
+    add_disruption(&mut plan, 33 * SECOND..48 * SECOND, create_partition(&[1], &[2], Traffic::All));
+    let statuses = collect_statuses(&plan);
+    assert!(statuses[32].is_idle && statuses[32].is_ready, "{:?}", statuses[32]);
+    assert_eq!(statuses[41].problem, Some(Problem::Stalled), "{:?}", statuses[41]);
+}
+
 #[test]
 fn few_payloads_do_not_prevent_idleness() {
     for replication in Replication::ALL {

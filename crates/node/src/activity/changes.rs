@@ -40,6 +40,17 @@ fn get_blamed_leader(reason: &Reason) -> Option<ReplicaId> {
     }
 }
 
+/// Describes only the `reasons` that blame one of `members`. The others concern the next protocol.
+fn describe_causes(reasons: &[Reason], members: &[ReplicaId]) -> String {
+    let causes = reasons.iter().filter(|reason| match **reason {
+        Reason::LaneLate { lane, .. } | Reason::ShardsWithheld { lane, .. } => {
+            members.contains(&lane)
+        }
+        _ => get_blamed_leader(reason).is_some_and(|leader| members.contains(&leader)),
+    });
+    describe_reasons(&Vec::from_iter(causes.cloned()))
+}
+
 fn get_stable_leader(configuration: &EpochConfiguration) -> Option<ReplicaId> {
     let is_stable = configuration.protocol.get_leadership() == Leadership::Stable;
     configuration.leader_order.first().copied().filter(|_| is_stable)
@@ -181,9 +192,9 @@ impl ChangeTracker {
         let (previous, next) = (self.configuration.as_ref(), &record.decision.configuration);
         let reasons = &record.decision.reasons;
         let mut rows = Vec::new();
-        let mut add_row = |kind, change, mut suspects: Vec<_>| {
+        let mut add_row = |kind, change, reason, mut suspects: Vec<_>| {
             suspects.retain(|_| !self.conditions.are_uplinks_full.value);
-            rows.push((kind, change, describe_reasons(reasons), suspects));
+            rows.push((kind, change, reason, suspects));
         };
         let (arm, leader) = (describe_arm(next), get_stable_leader(next));
         let blamed_leaders = reasons.iter().filter_map(get_blamed_leader).collect();
@@ -191,11 +202,21 @@ impl ChangeTracker {
             || previous.is_some_and(|known| describe_arm(known) != arm)
         {
             let suffix = leader.map_or(String::new(), |leader| format!(", led by member {leader}"));
-            add_row(EventKind::Switch, format!("switches to {arm}{suffix}"), blamed_leaders);
+            add_row(
+                EventKind::Switch,
+                format!("switches to {arm}{suffix}"),
+                describe_reasons(reasons),
+                blamed_leaders,
+            );
         } else if let (Some(leader), Some((_, Some(current)))) = (leader, self.leader)
             && leader != current
         {
-            add_row(EventKind::Leader, format!("member {leader} leads"), blamed_leaders);
+            add_row(
+                EventKind::Leader,
+                format!("member {leader} leads"),
+                describe_reasons(reasons),
+                blamed_leaders,
+            );
         }
         let exclusions = previous
             .map(list_exclusions)
@@ -208,16 +229,27 @@ impl ChangeTracker {
                 Vec::from_iter(after.iter().copied().filter(|member| !before.contains(member)));
             before.retain(|member| !after.contains(member));
             if !added.is_empty() {
-                add_row(kind, format!("{entry_name} {}", format_members(&added)), added);
+                add_row(
+                    kind,
+                    format!("{entry_name} {}", format_members(&added)),
+                    describe_causes(reasons, &added),
+                    added,
+                );
             }
             if !before.is_empty() {
-                add_row(kind, format!("{exit_name} {}", format_members(&before)), Vec::new());
+                add_row(
+                    kind,
+                    format!("{exit_name} {}", format_members(&before)),
+                    String::new(),
+                    Vec::new(),
+                );
             }
         }
         if previous.is_some_and(|known| known.rules_version != next.rules_version) {
             add_row(
                 EventKind::Configuration,
                 format!("rules version {} begins", next.rules_version),
+                describe_reasons(reasons),
                 Vec::new(),
             );
         }
@@ -225,6 +257,7 @@ impl ChangeTracker {
             add_row(
                 EventKind::Configuration,
                 "members' keys or addresses change".into(),
+                String::new(),
                 Vec::new(),
             );
         }

@@ -27,6 +27,9 @@ pub(crate) use self::samples::{Gauges, Sample};
 use crate::clock::get_unix_time;
 use crate::trace::{Milestone, RequestTrace, Tracer};
 
+/// The decisions that a stall causes concern at most this many later epochs.
+const STALL_EPOCH_COUNT: wulan_types::Epoch = 2;
+
 const CONGESTION_SAMPLE_COUNT: usize = 3;
 /// A quantile is interpolated within its bucket, so an alert's threshold must be one of these.
 const LATENCY_BUCKETS_S: [f64; 14] =
@@ -144,9 +147,24 @@ impl Activity {
         self.tracker.lock().is_late(member)
     }
 
-    /// Returns the latest event that `member` has caused.
-    pub fn find_latest_offence(&self, member: ReplicaId) -> Option<TimelineEvent> {
-        self.event_log.lock().events.iter().rfind(|event| event.suspects.contains(&member)).cloned()
+    /// Returns the latest event that `member` has caused. It has not caused what the blocks show
+    /// after this replica has seen a stall with more than `fault_bound` other suspects.
+    pub fn find_latest_offence(
+        &self,
+        member: ReplicaId,
+        fault_bound: usize,
+    ) -> Option<TimelineEvent> {
+        let events = &self.event_log.lock().events;
+        let is_excused = |event: &TimelineEvent| {
+            event.kind != EventKind::Local
+                && events.iter().any(|stall| {
+                    stall.kind == EventKind::Local
+                        && stall.suspects.len() > fault_bound
+                        && !stall.suspects.contains(&member)
+                        && (stall.epoch..=stall.epoch + STALL_EPOCH_COUNT).contains(&event.epoch)
+                })
+        };
+        events.iter().rfind(|event| event.suspects.contains(&member) && !is_excused(event)).cloned()
     }
 
     /// Ends the current sample if it has lasted a second.

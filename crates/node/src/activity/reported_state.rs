@@ -91,7 +91,9 @@ pub(super) fn measure_lateness(
     let lags_us = record.input.reports.iter().filter_map(|signed| {
         let report = &signed.value;
         let lag_us = report.round_lag_us.get(index).or(report.vote_lag_us.get(index))?;
-        Some(lag_us.saturating_sub(*report.round_trip_us.get(index)?))
+        // An unreachable member has no round trip that could explain its missing votes.
+        let round_trip_us = report.round_trip_us.get(index).filter(|&&own| own < u32::MAX)?;
+        Some(lag_us.saturating_sub(*round_trip_us))
     });
     let mut lags_us = Vec::from_iter(lags_us);
     lags_us.sort_unstable();

@@ -111,7 +111,7 @@ fn the_timeline_lists_changes_of_leader_and_lane() {
         "rounds wait again for lane 3",
     ];
     assert_eq!(changes, expected);
-    let has_mark = [0, 1, 2, 3].map(|member| activity.find_latest_offence(member).is_some());
+    let has_mark = [0, 1, 2, 3].map(|member| activity.find_latest_offence(member, 1).is_some());
     assert_eq!(has_mark, [true, true, false, true]);
 }
 
@@ -131,5 +131,50 @@ fn a_member_is_late_unless_only_a_liar_says_so_or_the_uplinks_are_full() {
             });
         }
         assert_eq!(activity.is_member_late(3), expected, "{:?}", list_changes(&activity));
+    }
+}
+
+#[test]
+fn late_member_that_becomes_unreachable_has_not_recovered() {
+    let activity = Activity::new(0);
+    for epoch in 0..6 {
+        record_edited_epoch(&activity, epoch, [Pbft; 2], |record, _| {
+            let (round_trip_us, lag_us) =
+                if epoch < 3 { (1_000, 400_000) } else { (u32::MAX, u32::MAX) };
+            let value = Report {
+                round_trip_us: vec![round_trip_us; 4],
+                vote_lag_us: vec![0, 0, 0, lag_us],
+                ..Report::default()
+            };
+            record.input.reports =
+                vec![Signed { value, signer: 0, signature: Signature([0; 64]) }; 3];
+            record.input.request_count = 1;
+        });
+    }
+    assert_eq!(list_changes(&activity), ["member 3 votes late: by at least 399 ms"]);
+}
+
+#[test]
+fn excluded_lane_gets_no_reason_that_concerns_the_protocol() {
+    let activity = Activity::new(0);
+    record_epoch(&activity, 0, [Leaderless; 2]);
+    record_edited_epoch(&activity, 1, [Leaderless; 2], |record, _| {
+        record.decision.configuration.active_lanes = vec![0, 1, 2];
+        record.decision.reasons = vec![Reason::Rotation];
+    });
+    assert_eq!(list_changes(&activity), ["rounds stop waiting for lane 3"]);
+}
+
+#[test]
+fn leader_is_not_marked_for_a_view_change_without_a_quorum() {
+    for (suspects, expected) in [(vec![2, 3], false), (vec![3], true), (vec![0, 3], true)] {
+        let activity = Activity::new(0);
+        record_epoch(&activity, 0, [Pbft; 2]);
+        let row = r#"{"time":1,"epoch":1,"kind":"local","protocol":"pbft","reason":""}"#;
+        activity.record_event(TimelineEvent { suspects, ..serde_json::from_str(row).unwrap() });
+        record_edited_epoch(&activity, 1, [Pbft; 2], |_, cut| {
+            (cut.proposer, cut.tips) = (1, vec![Default::default()]);
+        });
+        assert_eq!(activity.find_latest_offence(0, 1).is_some(), expected);
     }
 }

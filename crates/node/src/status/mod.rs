@@ -9,5 +9,5 @@ mod warnings;
 
 pub use self::fetch::fetch_status;
 pub use self::node_status::NodeStatus;
-pub(crate) use self::observer::observe_status;
+pub(crate) use self::observer::{observe_status, record_stop};
 pub(crate) use self::source::StatusSource;

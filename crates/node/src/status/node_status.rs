@@ -38,6 +38,9 @@ pub struct NodeStatus {
     pub uptime_us: Micros,
     /// The time since the certified height last rose, or the replica was last idle.
     pub stall_us: Micros,
+    /// For how long the core thread did not run, during such a pause and just after it.
+    #[serde(skip)]
+    pub(crate) pause_us: Option<Micros>,
     /// Whether `stall_us` starts only with this process, which does not know the cluster's last block.
     pub is_stall_start_unknown: bool,
     /// `None` if the member has never run an archive.

@@ -1,14 +1,15 @@
 //! Records the status in the timeline: its figures as samples, and its changes as rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use wulan_types::ReplicaId;
+use wulan_replica::{MemberHealth, Problem, ReplicaState};
+use wulan_types::{Micros, ReplicaId, SECOND};
 
 use super::node_status::{LinkFault, NodeStatus};
 use super::source::StatusSource;
 use super::summary::describe_member;
-use super::warnings::measure_uplink_queue;
+use super::warnings::{HIGH_LATENCY, Warning, measure_uplink_queue};
 use crate::activity::{EventKind, Gauges, TimelineEvent};
 use crate::codes::get_code;
 
@@ -30,38 +31,43 @@ struct HealthRecord {
 
 /// Runs until the process ends.
 pub(crate) fn observe_status(source: &StatusSource) {
-    let mut previous = None;
+    let (mut previous, mut warnings) = (None, BTreeSet::new());
     let mut members = vec![HealthRecord::default(); source.genesis.members.len()];
     loop {
         std::thread::sleep(OBSERVATION_INTERVAL);
         let Some(status) = source.get_status() else { continue };
         source.activity.take_sample(read_gauges(&status));
-        let mut changes = match &previous {
+        let p99_us = source.activity.list_samples(1).pop().and_then(|sample| sample.p99_us);
+        let mut changes = list_warning_changes(&mut warnings, &status, p99_us);
+        changes.extend(match &previous {
             Some(previous) => list_changes(previous, &status),
             None => vec![(
                 "this replica starts".into(),
                 format!("version {}", status.version),
                 Vec::new(),
             )],
-        };
-        changes.extend(list_health_changes(&mut members, &status));
-        for (change, reason, suspects) in changes {
-            let (time, epoch, protocol) =
-                (status.time, status.replica.epoch, status.replica.protocol);
-            let kind = EventKind::Local;
-            source.activity.record_event(TimelineEvent {
-                time,
-                kind,
-                height: 0,
-                epoch,
-                protocol,
-                change,
-                reason,
-                suspects,
-            });
+        });
+        // After its own pause, a replica hears nobody and takes old messages for current ones.
+        if status.pause_us.is_none() {
+            changes.extend(list_health_changes(&mut members, &status));
         }
+        changes.into_iter().for_each(|change| record_change(source, &status, change));
         previous = Some(status);
     }
+}
+
+/// Records the row of a planned stop, which may take less than one observation.
+pub(crate) fn record_stop(source: &StatusSource) {
+    if let Some(status) = source.get_status() {
+        record_change(source, &status, ("this replica stops".into(), String::new(), Vec::new()));
+    }
+}
+
+fn record_change(source: &StatusSource, status: &NodeStatus, (change, reason, suspects): Change) {
+    let (time, epoch, protocol) = (status.time, status.replica.epoch, status.replica.protocol);
+    let kind = EventKind::Local;
+    let event = TimelineEvent { time, kind, height: 0, epoch, protocol, change, reason, suspects };
+    source.activity.record_event(event);
 }
 
 fn read_gauges(status: &NodeStatus) -> Gauges {
@@ -71,11 +77,7 @@ fn read_gauges(status: &NodeStatus) -> Gauges {
     Gauges {
         sent_bytes_per_s: status.egress.sent_bytes_per_s,
         uplink_percent: status.egress.utilization_percent,
-        uplink_queue_us: measure_uplink_queue(
-            &status.egress,
-            &status.links,
-            &status.replica.members,
-        ),
+        uplink_queue_us: measure_uplink_queue(&status.links, &status.replica.members),
         cpu_permille: status.cpu_permille,
         sync_us: status.sync_us,
         median_round_trip_us: round_trips_us.get(round_trips_us.len() / 2).copied(),
@@ -85,7 +87,7 @@ fn read_gauges(status: &NodeStatus) -> Gauges {
 }
 
 fn list_health_changes(records: &mut [HealthRecord], status: &NodeStatus) -> Vec<Change> {
-    let mut names_by_health = BTreeMap::<_, Vec<&str>>::new();
+    let mut members_by_health = BTreeMap::<_, Vec<ReplicaId>>::new();
     for (index, record) in records.iter_mut().enumerate() {
         // The blocks give the rows of a member that is only late.
         let fault = describe_member(status, index).filter(|label| label != "late");
@@ -96,27 +98,57 @@ fn list_health_changes(records: &mut [HealthRecord], status: &NodeStatus) -> Vec
         if record.observation_count >= MIN_HEALTH_OBSERVATIONS && record.listed != fault {
             record.listed.clone_from(&fault);
             let health = fault.unwrap_or("healthy".into());
-            names_by_health.entry(health).or_default().push(&status.member_names[index]);
+            members_by_health.entry(health).or_default().push(index as ReplicaId);
         }
     }
-    let groups = names_by_health.into_iter();
+    let groups = members_by_health.into_iter();
     groups
-        .map(|(health, names)| {
-            (format!("health changes to {health}"), names.join(", "), Vec::new())
+        .map(|(health, mut members)| {
+            let names = Vec::from_iter(
+                members.iter().map(|&id| status.member_names[usize::from(id)].as_str()),
+            );
+            members.retain(|&member| is_member_down(status, member));
+            (format!("health changes to {health}"), names.join(", "), members)
         })
         .collect()
 }
 
+/// `listed` has the warnings whose latest row says that they begin.
+fn list_warning_changes(
+    listed: &mut BTreeSet<Warning>,
+    status: &NodeStatus,
+    p99_us: Option<Micros>,
+) -> Vec<Change> {
+    let mut changes = Vec::new();
+    for (warning, text) in status.warnings.iter().filter(|(warning, _)| listed.insert(**warning)) {
+        changes.push((format!("{} begins here", get_code(warning)), text.clone(), Vec::new()));
+    }
+    // Without receipts there is no p99, which is no recovery while requests wait or cannot settle.
+    let is_blocked = !status.replica.is_ready || status.replica.pending_request_count > 0;
+    let is_latency_high = p99_us.map_or(is_blocked, |p99_us| p99_us >= HIGH_LATENCY);
+    let has_ended = |warning: &Warning| {
+        !(status.warnings.contains_key(warning)
+            || (*warning == Warning::HighLatency && is_latency_high))
+    };
+    for warning in listed.extract_if(.., has_ended) {
+        changes.push((format!("{} ends here", get_code(warning)), String::new(), Vec::new()));
+    }
+    changes
+}
+
+/// Returns whether the member `index` is silent, and no fault of this replica explains that.
+fn is_member_down(status: &NodeStatus, index: ReplicaId) -> bool {
+    status.replica.member_health[usize::from(index)] == MemberHealth::Silent
+        && !status.is_isolated
+        && status.pause_us.is_none()
+        && status.replica.standing != ReplicaState::Starting
+}
+
 fn list_changes(previous: &NodeStatus, status: &NodeStatus) -> Vec<Change> {
     let mut changes = Vec::new();
-    for (warning, text) in &status.warnings {
-        if !previous.warnings.contains_key(warning) {
-            changes.push((format!("{} begins here", get_code(warning)), text.clone(), Vec::new()));
-        }
-    }
-    for warning in previous.warnings.keys().filter(|warning| !status.warnings.contains_key(warning))
-    {
-        changes.push((format!("{} ends here", get_code(warning)), String::new(), Vec::new()));
+    if let (Some(pause_us), None) = (previous.pause_us, status.pause_us) {
+        let reason = format!("it did not run for {} s", pause_us / SECOND);
+        changes.push(("this replica was paused".into(), reason, Vec::new()));
     }
     for (index, name) in status.member_names.iter().enumerate() {
         let has_forged = |status: &NodeStatus| {
@@ -129,7 +161,14 @@ fn list_changes(previous: &NodeStatus, status: &NodeStatus) -> Vec<Change> {
     }
     if previous.replica.problem != status.replica.problem {
         let state = if status.replica.is_ready { "ready" } else { "not ready" };
-        changes.push((format!("this replica is {state}"), status.summary.clone(), Vec::new()));
+        let is_stalled = status.replica.problem == Some(Problem::Stalled);
+        let members = 0..status.member_names.len() as ReplicaId;
+        let suspects = members.filter(|&member| is_stalled && is_member_down(status, member));
+        changes.push((
+            format!("this replica is {state}"),
+            status.summary.clone(),
+            suspects.collect(),
+        ));
     }
     changes
 }

@@ -1,13 +1,16 @@
 //! Builds the status from what the core thread publishes, and from the other threads' measurements.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use wulan_network::{LinkStatistics, Network};
 use wulan_replica::{MemberHealth, Problem, ReplicaStatus};
 use wulan_storage::Storage;
-use wulan_types::{Digest, Genesis, Height, Micros, NodeId, ReplicaId, SECOND, get_quorum};
+use wulan_types::{
+    Digest, Genesis, Height, Micros, NodeId, ReplicaId, SECOND, get_fault_bound, get_quorum,
+};
 
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
 use super::summary::describe_health;
@@ -24,6 +27,10 @@ use crate::violators::Violators;
 const MARK_LIFETIME: Micros = 3_600 * SECOND;
 /// Fails readiness even if the core thread is blocked and publishes nothing.
 const MAX_STALL: Micros = 5 * SECOND;
+/// The core thread publishes 20 times a second, so it has not run during such a gap.
+const MIN_PAUSE: Micros = 2 * SECOND;
+/// For this long after a pause, the replica's view of the others may be the one from before it.
+const PAUSE_RECOVERY: Micros = 3 * SECOND;
 
 /// An older publication is not current, whatever it says. `find-payment` relies on this bound.
 const MAX_CURRENT_AGE: Micros = wulan_types::SECOND;
@@ -36,6 +43,18 @@ pub(crate) struct Publication {
     pub published_at: Micros,
     pub progressed_at: Micros,
     pub has_been_ready: bool,
+    /// The latest gap of `MIN_PAUSE` between two publications.
+    pub pause: Option<Range<Micros>>,
+}
+
+impl Publication {
+    /// Returns the pause that still lasts at `now`, or has just ended.
+    fn find_pause(&self, now: Micros) -> Option<Range<Micros>> {
+        match now >= self.published_at + MIN_PAUSE {
+            true => Some(self.published_at..now),
+            false => self.pause.clone().filter(|pause| now < pause.end + PAUSE_RECOVERY),
+        }
+    }
 }
 
 /// Builds [`NodeStatus`] without waiting for the core thread.
@@ -68,12 +87,14 @@ impl StatusSource {
             has_been_ready |= previous.has_been_ready;
             log_changes(&previous.replica, &replica);
         }
+        let pause = publication.as_ref().and_then(|previous| previous.find_pause(now));
         *publication = Some(Publication {
             replica,
             cpu_permille,
-            published_at: now,
             progressed_at,
             has_been_ready,
+            published_at: now,
+            pause,
         });
     }
 
@@ -83,9 +104,16 @@ impl StatusSource {
 
     /// Returns `None` while the replica replays its log.
     pub fn get_status(&self) -> Option<NodeStatus> {
-        let Publication { mut replica, cpu_permille, published_at, progressed_at, has_been_ready } =
-            self.publication.lock().clone()?;
-        let now = self.clock.get_time();
+        let (publication, now) = (self.publication.lock().clone()?, self.clock.get_time());
+        let pause_us = publication.find_pause(now).map(|pause| pause.end - pause.start);
+        let Publication {
+            mut replica,
+            cpu_permille,
+            published_at,
+            progressed_at,
+            has_been_ready,
+            ..
+        } = publication;
         replica.is_current &= now < published_at + MAX_CURRENT_AGE;
         let silent_count =
             replica.member_health.iter().filter(|&&health| health == MemberHealth::Silent).count();
@@ -120,7 +148,7 @@ impl StatusSource {
             summary: String::new(),
             warnings: list_warnings(
                 &self.activity.list_samples(WARNING_SAMPLE_COUNT),
-                measure_uplink_queue(&egress, &links, &replica.members),
+                measure_uplink_queue(&links, &replica.members),
             )
             .into_iter()
             .chain(replica.plaintext.map(describe_plaintext))
@@ -135,6 +163,7 @@ impl StatusSource {
             requested_socket_buffer_bytes: self.requested_buffer_bytes,
             uptime_us: now,
             stall_us,
+            pause_us,
             archive: self.archive.get_status(),
             connection_count: self.sessions.get_connection_count(),
             cpu_permille,
@@ -175,9 +204,10 @@ impl StatusSource {
             }
             health => get_code(health),
         };
-        let mark = (self.activity.find_latest_offence(member))
-            .filter(|event| event.time + MARK_LIFETIME > status.time || is_late)
-            .map(|event| Mark { time: event.time, text: event.describe_change() });
+        let mark =
+            (self.activity.find_latest_offence(member, get_fault_bound(replica.members.len())))
+                .filter(|event| event.time + MARK_LIFETIME > status.time || is_late)
+                .map(|event| Mark { time: event.time, text: event.describe_change() });
         let lag_blocks =
             replica.members[index].count_lag_blocks(latest_height).filter(|_| !status.is_isolated);
         MemberNotes { label, lag_blocks, link_fault, is_late, mark }

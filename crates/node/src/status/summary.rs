@@ -99,7 +99,12 @@ pub(super) fn describe_member(status: &NodeStatus, index: usize) -> Option<Strin
 
 fn describe_stall(status: &NodeStatus) -> String {
     let duration = format_duration(status.stall_us);
-    if status.is_isolated {
+    if let Some(pause_us) = status.pause_us {
+        format!(
+            "this replica did not run for {}, and has no block for {duration}; the others may be settling without it",
+            format_duration(pause_us)
+        )
+    } else if status.is_isolated {
         format!(
             "this replica is isolated, with no block for {duration}; the members that it cannot reach may be settling without it"
         )

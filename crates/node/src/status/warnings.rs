@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use wulan_network::{EgressStatistics, LinkStatistics};
+use wulan_network::LinkStatistics;
 use wulan_replica::{MemberStatus, PlaintextReport};
 use wulan_types::{MILLISECOND, Micros};
 
@@ -13,7 +13,7 @@ pub(super) const WARNING_SAMPLE_COUNT: usize = 5;
 const MIN_REFUSED_COUNT: u64 = 10;
 const LONG_QUEUE: Micros = 500 * MILLISECOND;
 const MAX_SILENCE: Micros = 300 * MILLISECOND;
-const HIGH_LATENCY: Micros = 1_000 * MILLISECOND;
+pub(super) const HIGH_LATENCY: Micros = 1_000 * MILLISECOND;
 const SLOW_SYNC: Micros = 100 * MILLISECOND;
 
 /// What delays, refuses or exposes requests, although the replica may be ready.
@@ -27,18 +27,11 @@ pub enum Warning {
     PlaintextOrdered,
 }
 
-/// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink.
-pub(super) fn measure_uplink_queue(
-    egress: &EgressStatistics,
-    links: &[LinkStatistics],
-    members: &[MemberStatus],
-) -> Micros {
+/// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink,
+/// and the egress's own figure includes such queues.
+pub(super) fn measure_uplink_queue(links: &[LinkStatistics], members: &[MemberStatus]) -> Micros {
     let mut queues_us = Vec::from_iter(links.iter().zip(members).map(|(link, member)| {
-        if member.silence_us < MAX_SILENCE {
-            link.queue_delay_us.max(egress.queue_delay_us)
-        } else {
-            0
-        }
+        if member.silence_us < MAX_SILENCE { link.queue_delay_us } else { 0 }
     }));
     queues_us.sort_unstable();
     queues_us.get(queues_us.len() / 2).copied().unwrap_or(0)
@@ -67,8 +60,10 @@ pub(super) fn list_warnings(
     let received_count: u64 = samples.iter().map(|sample| sample.received_per_s).sum();
     let percent = 100 * refused_count / received_count.max(refused_count).max(1);
     if percent > 0 && refused_count >= MIN_REFUSED_COUNT {
-        warnings
-            .insert(Warning::Overloaded, format!("it refuses {percent}% of its requests as busy"));
+        warnings.insert(
+            Warning::Overloaded,
+            format!("it refuses {percent}% of its requests and queries as busy"),
+        );
     }
     let queue_us = match current_queue_us {
         LONG_QUEUE.. => current_queue_us,

@@ -504,6 +504,7 @@ fn requests_wait_after_a_short_stall_only_if_the_lanes_of_a_quorum_did_not_run()
         detector.record_activity(context);
         detector.handle_certified(context, mempool, &block, &mut Vec::new());
         let activity = crate::idle::Activity {
+            stalled_lane_count: 0,
             has_pending_work: false,
             needs_time: false,
             unresponsive_member_count: 0,

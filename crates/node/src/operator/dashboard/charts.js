@@ -2,6 +2,7 @@
 import { PROTOCOL_COLOURS, SECOND, createElement, createShape, formatNumber, formatTime, replaceContent } from "./elements.js";
 
 const MAX_SAMPLE_INTERVAL = 3 * SECOND;
+const MAX_CURSOR_DISTANCE = 1.5 * SECOND;
 const PLOT = { left: 56, top: 14, bottom: 126 };
 const TIME_LABEL_WIDTH = 190;
 
@@ -39,7 +40,10 @@ function createAxis(chart, values) {
     const high = Math.max(Math.ceil(Math.log10(maximum)), 0);
     const low = Math.min(Math.max(Math.floor(Math.log10(sorted[0] ?? 1)), -1, high - 5), high - 1);
     const ticks = Array.from({ length: high - low + 1 }, (_, index) => 10 ** (low + index));
-    return { ticks, getFraction: (value) => (Math.log10(value) - low) / (high - low) };
+    // Zero has no logarithm, so it gets a line of its own, one step below the lowest.
+    const base = values.includes(0) ? low - 1 : low;
+    const getFraction = (value) => value > 0 ? (Math.max(Math.log10(value), low) - base) / (high - base) : 0;
+    return { ticks: base < low ? [0, ...ticks] : ticks, getFraction };
   }
   const least = Math.max(maximum / 4, 1);
   const step = [1, 2, 5, 10].map((factor) => factor * 10 ** Math.floor(Math.log10(least))).find((step) => step >= least);
@@ -108,7 +112,10 @@ export function renderCharts(newTimeline = timeline) {
   timeline = newTimeline;
   if (timeline.samples.length === 0) return;
   const getDistance = (sample) => Math.abs(sample.time - (cursorTime ?? timeline.samples.at(-1).time));
-  const cursorSample = timeline.samples.reduce((best, sample) => getDistance(sample) < getDistance(best) ? sample : best);
+  const nearest = timeline.samples.reduce((best, sample) => getDistance(sample) < getDistance(best) ? sample : best);
+  // A second without a sample, such as one before a restart, has no figures.
+  const cursorSample = getDistance(nearest) > MAX_CURSOR_DISTANCE ? { time: cursorTime } : nearest;
+  document.getElementById("live").hidden = cursorTime == null;
   for (const chart of CHARTS) renderChart(chart, cursorSample);
 }
 
@@ -118,6 +125,8 @@ export function setCursor(time) {
 }
 
 export function createCharts() {
+  document.getElementById("live").onclick = () => setCursor(null);
+  document.addEventListener("keydown", ({ key }) => key === "Escape" && setCursor(null));
   document.getElementById("charts").append(...CHARTS.map((chart) => {
     const plot = createShape("svg", { id: chart.id, role: "img", "aria-label": `${chart.title} over time` });
     plot.onpointermove = plot.onpointerdown = ({ clientX }) => {

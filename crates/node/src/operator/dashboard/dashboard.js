@@ -12,6 +12,9 @@ const HEALTH_CLASSES = {
   repair_pending: "warning", late: "warning", congested: "warning", unreachable: "warning",
 };
 
+// `leaderless` has a leader only after it has fallen back.
+const hasLeader = (status) => status.protocol !== "leaderless" || status.view > 0;
+
 function renderTiles(status, samples) {
   const sample = samples.at(-1);
   // A block that takes seconds counts at its ledger time, so the newest samples may have none yet.
@@ -25,11 +28,11 @@ function renderTiles(status, samples) {
     ["Throughput", `${formatNumber(blockSample?.executed_per_s ?? 0)}/s`,
       `${formatNumber(status.connection_count)} terminals connected here`],
     ["Latency, p99", formatDuration(sample?.p99_us), `p50 ${formatDuration(sample?.p50_us)}`],
-    ["Refused", `${formatNumber(sample?.refused_per_s ?? 0)}/s`, `of ${formatNumber(sample?.received_per_s ?? 0)}/s received here`,
+    ["Refused", `${formatNumber(sample?.refused_per_s ?? 0)}/s`, `as busy; ${formatNumber(sample?.received_per_s ?? 0)}/s requests and queries arrive here`,
       status.warnings.overloaded && "bad"],
     status.is_isolated || status.member_notes[status.replica_id]?.lag_blocks > 0
       ? ["Protocol", "unknown", `this replica is still in epoch ${status.epoch}`]
-      : ["Protocol", status.protocol, `epoch ${status.epoch}, led by ${status.member_names[status.leader]}`],
+      : ["Protocol", status.protocol, `epoch ${status.epoch}${hasLeader(status) ? `, led by ${status.member_names[status.leader]}` : ""}`],
     ["Certified height", formatNumber(status.certified_height), `${status.view_change_count} view changes`],
     ["Further faults tolerated", String(Math.max(margin, 0)),
       isViewImpaired ? "as seen through impaired links" : `${faultCount} of ${status.members.length} members faulty, limit ${faultBound}`,
@@ -43,7 +46,7 @@ function renderTiles(status, samples) {
 function renderMembers(status) {
   const longestRoundTrip = Math.max(1, ...status.members.map((member) => member.link.round_trip_us));
   const describeRole = (index) =>
-    (index === status.replica_id ? " (self)" : "") + (index === status.leader ? " leads" : "");
+    (index === status.replica_id ? " (self)" : "") + (index === status.leader && hasLeader(status) ? " leads" : "");
   const describeEvidence = (member) => member.offence_count === 0 ? "none" : createElement("b", { class: "bad" },
     `${member.offence_count} on record${member.is_lane_closed ? ", lane closed" : ""}`);
   const describeMark = (_, index) => {
@@ -75,6 +78,8 @@ function renderEvents(events) {
   const encoding = JSON.stringify(events);
   if (encoding === renderedEvents) return;
   renderedEvents = encoding;
+  // Rows are patched in place, so a new one would leave the focus on another event.
+  const focusedTime = document.activeElement?.dataset?.time;
   renderTable("events", [
     ["Time", "", (event) => createElement("button", { "data-time": event.time }, formatTime(event.time))],
     ["Epoch", "number", (event) => event.epoch],
@@ -82,6 +87,9 @@ function renderEvents(events) {
     ["Change", "wrap change", (event) => createElement("b", { class: event.suspects.length > 0 ? "warning" : "" }, event.change || event.kind)],
     ["Reason", "reason", (event) => event.reason],
   ], events.toSorted((left, right) => left.time - right.time).reverse(), "No change so far");
+  if (focusedTime != null && document.activeElement?.dataset?.time !== focusedTime) {
+    document.querySelector(`#events [data-time="${Number(focusedTime)}"]`)?.focus({ preventScroll: true });
+  }
 }
 
 function renderDecision(status, decision) {
