@@ -223,6 +223,7 @@ fn start_replicas(
     let indexes = (0..arguments.replicas).skip(arguments.host_index);
     for own_index in indexes.step_by(arguments.hosts.len().max(1)) {
         let config = NetworkConfig {
+            max_handshake_count: 1_024,
             own_index,
             cluster_id: [0; 32],
             link_versions: wulan_types::LINK_VERSIONS,

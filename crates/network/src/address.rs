@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 
 /// The least time from the end of one lookup of a name to the start of the next.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
@@ -35,13 +36,15 @@ pub(crate) struct PeerAddress {
     resolver: Resolver,
     prefers_ipv4: bool,
     state: Mutex<State>,
+    contact: Notify,
 }
 
 impl PeerAddress {
     /// Addresses in the family of `listen_address` are tried first.
     pub fn new(name: &str, resolver: &Resolver, listen_address: SocketAddr) -> Arc<Self> {
         let (resolver, prefers_ipv4) = (resolver.clone(), listen_address.is_ipv4());
-        let address = Self { resolver, prefers_ipv4, state: Mutex::default() };
+        let address =
+            Self { resolver, prefers_ipv4, state: Mutex::default(), contact: Notify::new() };
         address.set_name(name);
         Arc::new(address)
     }
@@ -87,6 +90,12 @@ impl PeerAddress {
     /// Records that the peer has connected to this replica, and so is running.
     pub fn record_contact(&self) {
         self.state.lock().revision += 1;
+        self.contact.notify_waiters();
+    }
+
+    /// Completes at the first contact after this call.
+    pub fn wait_for_contact(&self) -> impl Future<Output = ()> {
+        self.contact.notified()
     }
 
     /// Returns a number that changes with the addresses and with each contact.

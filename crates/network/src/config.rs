@@ -41,6 +41,8 @@ pub struct NetworkConfig {
     /// Those of the start. This node may be among them.
     pub peers: Vec<Peer>,
     pub resolver: Resolver,
+    /// Limit on the unfinished incoming handshakes of `tcp`, each of which holds a file descriptor.
+    pub max_handshake_count: usize,
     pub options: NetworkOptions,
 }
 

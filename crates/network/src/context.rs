@@ -30,6 +30,21 @@ pub(crate) struct Context {
 }
 
 impl Context {
+    pub fn new(config: NetworkConfig, receiver: Arc<dyn Receiver>) -> Arc<Self> {
+        let context = Arc::new(Self {
+            keys: PeerKeys::default(),
+            config,
+            receiver,
+            bottleneck: Bottleneck::default(),
+            interface_counter: InterfaceCounter::default(),
+            started_at: Instant::now(),
+            addresses: Default::default(),
+            untrusted_count: Default::default(),
+        });
+        context.set_peers(&context.config.peers);
+        context
+    }
+
     pub fn get_address(&self, peer_index: u16) -> Arc<PeerAddress> {
         self.addresses.lock()[&peer_index].clone()
     }

@@ -5,10 +5,7 @@ use std::time::Instant;
 
 use crate::context::Context;
 use crate::datagram::DatagramTransport;
-use crate::egress::InterfaceCounter;
-use crate::emulator::Bottleneck;
 use crate::message::InputRequest;
-use crate::peer_keys::PeerKeys;
 use crate::tcp::TcpTransport;
 use crate::{
     EgressStatistics, LinkConditions, LinkStatistics, MAX_MESSAGE_BYTES, Micros, NetworkConfig,
@@ -42,20 +39,7 @@ impl Network {
                 config.own_index
             )));
         }
-        let started_at = Instant::now();
-        let bottleneck = Bottleneck::default();
-
-        let context = Arc::new(Context {
-            keys: PeerKeys::default(),
-            config,
-            receiver,
-            bottleneck,
-            interface_counter: InterfaceCounter::default(),
-            started_at,
-            addresses: Default::default(),
-            untrusted_count: Default::default(),
-        });
-        context.set_peers(&context.config.peers);
+        let context = Context::new(config, receiver);
         let backend = match context.config.options.transport {
             Transport::Quic => Backend::Datagram(DatagramTransport::start(&context)?),
             Transport::Tcp => Backend::Tcp(TcpTransport::start(&context)?),

@@ -16,6 +16,7 @@ use crate::Home;
 use crate::activity::Counters;
 use crate::clock::Clock;
 use crate::inbox::Inbox;
+use crate::process::{ConnectionLimits, raise_file_limit};
 use crate::upgrade::UpgradeInbox;
 use crate::violators::Violators;
 
@@ -159,6 +160,7 @@ pub(crate) fn start_links(home: &Home, receiver: Arc<dyn Receiver>) -> Result<Ne
         transport_secret: home.secrets.transport_seed,
         listen_address: home.config.peer_listen_address,
         resolver: wulan_network::create_system_resolver(),
+        max_handshake_count: ConnectionLimits::new(raise_file_limit(), &home.config).handshakes,
         peers,
         options,
     };

@@ -43,8 +43,8 @@ const LOSS_ACK_DELAY: Micros = MILLISECOND;
 const QUEUE_THRESHOLD: Micros = 60 * MILLISECOND;
 /// Each delivery costs the receiver's core thread time, however small the message. A correct
 /// replica sends a peer under 3,000 a second. The burst covers the backlog of an outage.
-const MAX_DELIVERIES_PER_S: u64 = 8_000;
-const DELIVERY_BURST: Micros = WINDOW_MESSAGES as u64 * SECOND / MAX_DELIVERIES_PER_S;
+pub(crate) const MAX_DELIVERIES_PER_S: u64 = 8_000;
+pub(crate) const DELIVERY_BURST: Micros = WINDOW_MESSAGES as u64 * SECOND / MAX_DELIVERIES_PER_S;
 /// Keeps a correct sender at `max_rate` clear of the receive limit.
 const RECEIVE_RATE_MARGIN: f64 = 1.25;
 /// One second at `max_rate`.

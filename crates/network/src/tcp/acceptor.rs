@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{mpsc, watch};
@@ -14,16 +15,17 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
-use wulan_types::KeyGeneration;
+use wulan_types::{KeyGeneration, RateLimiter, compute_cost};
 
 use super::pending_handshakes::PendingHandshakes;
-use super::{PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until};
+use super::{
+    KEEP_ALIVE_INTERVAL, PING, STREAM_BUFFER_BYTES, TIMEOUT, run_unless_isolated, sleep_until,
+};
 use crate::context::Context;
 use crate::emulator::EmulatedPath;
+use crate::link::{DELIVERY_BURST, MAX_DELIVERIES_PER_S};
 use crate::{LinkConditions, MAX_MESSAGE_BYTES, Micros, NetworkError, Priority, tls};
 
-/// Shows liveness while a ping waits behind messages.
-const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 struct Connection {
@@ -59,11 +61,14 @@ impl Acceptor {
     pub async fn run(self) {
         let acceptor = Arc::new(self);
         let mut handshakes = JoinSet::new();
-        let mut pending_handshakes = PendingHandshakes::default();
-        let mut connections = HashMap::new();
+        let config = &acceptor.context.config;
+        let max_count = config.max_handshake_count.max(Priority::ALL.len() * config.peers.len());
+        let mut pending_handshakes = PendingHandshakes::new(max_count);
+        let (mut connections, mut limiters) = (HashMap::new(), HashMap::new());
         loop {
             tokio::select! {
-                accepted = acceptor.listener.accept() => {
+                // A cancelled handshake holds its descriptor until its task has ended.
+                accepted = acceptor.listener.accept(), if handshakes.len() <= max_count => {
                     let Ok((socket, address)) = accepted else {
                         sleep(ACCEPT_RETRY_DELAY).await;
                         continue;
@@ -77,7 +82,9 @@ impl Acceptor {
                     let Ok((_, Ok(Ok(connection)))) = result else { continue };
                     acceptor.context.get_address(connection.peer_index).record_contact();
                     let key = (connection.peer_index, connection.priority);
-                    let task = tokio::spawn(acceptor.clone().serve_connection(connection));
+                    let limiter = (limiters.entry(connection.peer_index))
+                        .or_insert_with(|| Arc::new(Mutex::new(RateLimiter::new(DELIVERY_BURST))));
+                    let task = tokio::spawn(acceptor.clone().serve_connection(connection, limiter.clone()));
                     if let Some(previous) = connections.insert(key, task) {
                         previous.abort();
                     }
@@ -107,12 +114,13 @@ impl Acceptor {
     async fn serve_connection(
         self: Arc<Self>,
         Connection { peer_index, key, key_generation, stream, .. }: Connection,
+        limiter: Arc<Mutex<RateLimiter>>,
     ) {
         let (reader, writer) = tokio::io::split(stream);
         let (ping_sender, pings) = mpsc::channel(1);
         let connection = async {
             tokio::select! {
-                result = self.read_frames(peer_index, key_generation, reader, ping_sender) => result,
+                result = self.read_frames(peer_index, key_generation, reader, ping_sender, &limiter) => result,
                 result = self.write_echoes(peer_index, writer, pings) => result,
             }
         };
@@ -121,16 +129,24 @@ impl Acceptor {
         tracing::debug!(peer = peer_index, %error, "accepted TCP connection ended");
     }
 
+    /// All connections of a peer share `limiter`, and a new one does not reset it.
     async fn read_frames(
         &self,
         peer_index: u16,
         key_generation: KeyGeneration,
         reader: impl AsyncRead + Unpin,
         pings: mpsc::Sender<Micros>,
+        limiter: &Mutex<RateLimiter>,
     ) -> io::Result<Infallible> {
         let mut reader = BufReader::with_capacity(STREAM_BUFFER_BYTES, reader);
         loop {
             let length = reader.read_u32_le().await?;
+            let ready_at = {
+                let (mut limiter, cost) = (limiter.lock(), compute_cost(1, MAX_DELIVERIES_PER_S));
+                limiter.charge_full_cost(self.context.get_time(), cost);
+                limiter.get_ready_at()
+            };
+            sleep_until(&self.context, ready_at).await;
             if self.context.receiver.is_suspended(peer_index) {
                 return Err(io::Error::other("the peer is suspended"));
             } else if length == PING {

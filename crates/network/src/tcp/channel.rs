@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::io;
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -41,6 +40,8 @@ struct State {
     has_overflowed: bool,
     /// Of the latest handshake.
     link_version: wulan_types::LinkVersion,
+    /// When the acceptor last wrote.
+    received_at: Micros,
     path: EmulatedPath,
     statistics: LinkStatistics,
 }
@@ -59,6 +60,7 @@ impl Channel {
             queue: VecDeque::new(),
             has_overflowed: false,
             link_version: 0,
+            received_at: 0,
             path: EmulatedPath::new(peer_index, rand::random()),
             statistics: LinkStatistics::default(),
         });
@@ -80,7 +82,12 @@ impl Channel {
     }
 
     pub fn set_connected(&self) {
-        self.state.lock().statistics.connected = true;
+        let mut state = self.state.lock();
+        (state.statistics.connected, state.received_at) = (true, self.context.get_time());
+    }
+
+    pub fn get_silence(&self) -> Duration {
+        Duration::from_micros(self.context.get_time().saturating_sub(self.state.lock().received_at))
     }
 
     pub fn reset_state(&self) {
@@ -124,13 +131,15 @@ impl Channel {
         }
     }
 
-    pub async fn connect(
+    pub async fn run_handshake(
         &self,
-        address: SocketAddr,
+        socket: TcpStream,
         connector: &TlsConnector,
     ) -> io::Result<impl AsyncRead + AsyncWrite + use<>> {
-        let socket = TcpStream::connect(address).await?;
         socket.set_nodelay(true)?;
+        // The acceptor's keepalives flow the other way, so they say nothing of what is sent.
+        #[cfg(target_os = "linux")]
+        socket2::SockRef::from(&socket).set_tcp_user_timeout(Some(TIMEOUT))?;
         // BBR ignores random loss. Where it is not allowed, the system's default remains.
         #[cfg(target_os = "linux")]
         let _ = socket2::SockRef::from(&socket).set_tcp_congestion(b"bbr");
@@ -195,7 +204,13 @@ impl Channel {
                 let conditions = conditions.borrow();
                 self.push_frame(&mut self.state.lock(), Frame::Ping { sent_at }, &conditions);
             }
-            while timeout(TIMEOUT, reader.read_u64_le()).await?? != sent_at {}
+            loop {
+                let echo = timeout(TIMEOUT, reader.read_u64_le()).await??;
+                self.state.lock().received_at = self.context.get_time();
+                if echo == sent_at {
+                    break;
+                }
+            }
             let now = self.context.get_time();
             let sample = now.saturating_sub(sent_at);
             let estimator = estimator.get_or_insert_with(|| RoundTripEstimator::new(sample));

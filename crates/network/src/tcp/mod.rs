@@ -29,8 +29,10 @@ use crate::{LinkConditions, LinkStatistics, Micros, NetworkError, Outgoing, Prio
 
 /// Stands for the length in a ping frame.
 const PING: u32 = u32::MAX;
-/// Limit on a handshake, and on the silence of an established connection.
+/// Limit on a handshake, on the silence of an established connection, and on unacknowledged data.
 const TIMEOUT: Duration = Duration::from_secs(3);
+/// Shows liveness while a ping waits behind messages.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_millis(500);
 const STREAM_BUFFER_BYTES: usize = 64 << 10;
 
 pub struct TcpTransport {

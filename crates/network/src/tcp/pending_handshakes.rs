@@ -5,18 +5,21 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use tokio::task::{AbortHandle, Id};
 
-const MAX_HANDSHAKE_COUNT: usize = 1_024;
 /// One host may have a whole /64 network.
 const IPV6_NETWORK_MASK: Ipv6Addr = Ipv6Addr::from_bits(u128::MAX << 64);
 
-#[derive(Default)]
 pub(super) struct PendingHandshakes {
+    max_count: usize,
     sources: HashMap<Id, IpAddr>,
     /// By source, oldest first.
     tasks: HashMap<IpAddr, VecDeque<AbortHandle>>,
 }
 
 impl PendingHandshakes {
+    pub fn new(max_count: usize) -> Self {
+        Self { max_count, sources: HashMap::new(), tasks: HashMap::new() }
+    }
+
     /// Beyond the limit, cancels the oldest handshake of the source that has the most.
     pub fn add_task(&mut self, address: IpAddr, task: AbortHandle) {
         let source = match address.to_canonical() {
@@ -25,7 +28,7 @@ impl PendingHandshakes {
         };
         self.sources.insert(task.id(), source);
         self.tasks.entry(source).or_default().push_back(task);
-        if self.sources.len() > MAX_HANDSHAKE_COUNT
+        if self.sources.len() > self.max_count
             && let Some(tasks) = self.tasks.values().max_by_key(|tasks| tasks.len())
         {
             tasks[0].abort();
@@ -47,9 +50,11 @@ impl PendingHandshakes {
 mod tests {
     use super::*;
 
+    const MAX_HANDSHAKE_COUNT: usize = 1_024;
+
     #[tokio::test]
     async fn one_source_cancels_only_its_own_handshakes() {
-        let mut handshakes = PendingHandshakes::default();
+        let mut handshakes = PendingHandshakes::new(MAX_HANDSHAKE_COUNT);
         let mut start_handshake = |address: String| {
             let task = tokio::spawn(std::future::pending::<()>());
             handshakes.add_task(address.parse().unwrap(), task.abort_handle());

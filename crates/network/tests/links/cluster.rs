@@ -153,6 +153,7 @@ pub fn create_configs(replica_count: u16, options: &NetworkOptions) -> Vec<Netwo
         transport_secret: secrets[usize::from(own_index)],
         listen_address: peers[usize::from(own_index)].address.parse().unwrap(),
         resolver: Arc::new(|name| Err(std::io::Error::other(name))),
+        max_handshake_count: 1_024,
         peers: peers.clone(),
         options: options.clone(),
     };

@@ -8,4 +8,5 @@ mod delivery;
 mod path_mtu;
 mod recovery;
 mod tcp;
+mod tcp_faults;
 mod versions;

@@ -11,7 +11,7 @@ use crate::cluster::{Replica, create_configs};
 use crate::delivery::check_all_to_all;
 use crate::recovery::{check_isolation, check_restart};
 
-fn create_options() -> NetworkOptions {
+pub fn create_options() -> NetworkOptions {
     NetworkOptions { transport: Transport::Tcp, ..Default::default() }
 }
 

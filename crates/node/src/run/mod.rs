@@ -47,7 +47,7 @@ fn run_replica(
     signals: &ServiceSignals,
     wrap: impl FnOnce(Replica) -> Box<dyn Core>,
 ) -> Result<()> {
-    let limits = ConnectionLimits::new(raise_file_limit(), config.client_port.max_connections);
+    let limits = ConnectionLimits::new(raise_file_limit(), config);
     // `/live` precedes every access to the data directory, whose duration has no bound.
     let operator_port =
         OperatorPort::start_thread(config.operator_listen_address, limits.operator)?;
@@ -71,6 +71,7 @@ fn run_replica(
         let second_signal = async { _ = signal_count.wait_for(|&count| count > 1).await };
         ports.drain_calls(&node, second_signal).await;
     });
+    crate::status::record_stop(&node.status);
     node.inbox.close_queues();
     core_thread.join().expect("a panic ends the process");
     tracing::info!("stopped");
