@@ -99,7 +99,9 @@ impl Printer {
 
     pub fn print_error(self, error: &anyhow::Error) {
         let message = format!("{error:#}");
-        self.print_note(&format!("error: {message}"));
+        if !wulan_node::log_exit_as_json(&message) {
+            self.print_note(&format!("error: {message}"));
+        }
         if self.is_json {
             self.print_result(&serde_json::json!({"status": "error", "error": message}), "");
         }

@@ -50,7 +50,8 @@ pub use home::{
 };
 pub use http::{ConnectionHandle, HttpServer, bind_listener};
 pub use process::{
-    TerminationSignals, exit_on_signals, flush_log, raise_file_limit, start_logging,
+    TerminationSignals, exit_on_signals, flush_log, log_exit_as_json, raise_file_limit,
+    start_logging,
 };
 pub use run::run_node;
 pub use status::{NodeStatus, fetch_status};

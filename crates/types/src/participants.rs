@@ -76,6 +76,14 @@ impl NodeRecord {
 }
 
 impl Participants {
+    /// Returns whether `replacement` concerns only an admin key, and its bank has the new one.
+    pub fn has_replacement(&self, replacement: &crate::KeyReplacement) -> bool {
+        let record = self.banks.get(usize::from(replacement.bank));
+        replacement.replica.is_none()
+            && (record.zip(replacement.admin))
+                .is_some_and(|(record, admin)| record.admin_key == admin.admin_key.key)
+    }
+
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let members = BankId::enumerate_rows(&genesis.members);
         let banks = members.map(|(bank, member)| BankRecord {

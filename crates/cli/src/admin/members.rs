@@ -24,6 +24,7 @@ use crate::terminal::{Terminal, TerminalArguments};
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(30);
 pub const PARTICIPANTS_TIMEOUT: Duration = Duration::from_secs(2);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const CURRENT_KEY_ADVICE: &str = "repeat this with the new key or that of another bank";
 const FETCH_ADVICE: &str = "`wulan members` fetches the proof of the change";
 const CONFIRMATION_ADVICE: &str =
     "keep the old replica.key in use until `wulan admin confirm` succeeds for this proposal";
@@ -255,12 +256,18 @@ pub async fn confirm_replacement(
 ) -> bool {
     let advice = if replacement.replica.is_some() { CONFIRMATION_ADVICE } else { FETCH_ADVICE };
     let change = terminal.client.confirm_replacement(replacement);
+    if terminal.cluster.get_committee().find_replica(replacement.bank).is_none() {
+        let is_confirmed = wait_until_timeout(arguments, change, CURRENT_KEY_ADVICE, printer).await;
+        if is_confirmed {
+            printer.print_note("the change is in effect");
+        }
+        return is_confirmed;
+    }
     store_change(terminal, arguments, change, advice, printer).await
 }
 
-/// Stores the proof once `change` completes. After a timeout it prints `advice` and returns false.
-async fn store_change(
-    terminal: &Terminal,
+/// After a timeout it prints `advice` and returns false.
+async fn wait_until_timeout(
     arguments: &TerminalArguments,
     change: impl Future<Output = ()>,
     advice: &str,
@@ -271,6 +278,20 @@ async fn store_change(
         printer.print_note(&format!(
             "warning: the change is not confirmed after {timeout:?}; {advice}"
         ));
+        return false;
+    }
+    true
+}
+
+/// Stores the proof once `change` completes, and returns whether it did.
+async fn store_change(
+    terminal: &Terminal,
+    arguments: &TerminalArguments,
+    change: impl Future<Output = ()>,
+    advice: &str,
+    printer: Printer,
+) -> bool {
+    if !wait_until_timeout(arguments, change, advice, printer).await {
         return false;
     }
     let file = arguments.genesis.get_change_file();

@@ -236,3 +236,30 @@ fn a_bank_without_a_replica_joins_pays_and_is_closed() {
     run_wulan(path, "transfer --from 4-1 --to 0-1 --amount 30 --key bank-4/new.key", 0);
     assert_eq!(run_wulan(path, "members", 0)["banks"][4]["is_closed"], true);
 }
+
+#[test]
+fn a_bank_without_accounts_has_a_statement_that_replays_and_a_new_key_that_is_confirmed() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    run_wulan(path, "register bank --directory bank-4 --name New --bank 4", 0);
+    submit_proposal(path, "add-bank bank-4/bank.json", 0..3, 0);
+    submit_proposal(path, "close-day --day 1", 0..3, 0);
+    run_wulan(path, "statement 4 --day 1 --output day.json --key bank-4/admin.key", 0);
+    wait_until("bank 0 has stored the day", || {
+        let command = &mut create_command(path, "verify-statement day.json --home bank-0");
+        command.output().unwrap().status.success()
+    });
+
+    let action = "replace-keys --bank 4 --new-admin-key bank-4/new.key --keep-all-terminals";
+    run_wulan(path, &format!("admin propose {action} --output replace.json"), 0);
+    run_wulan(path, "admin confirm replace.json --timeout 1", 5);
+    for bank in 0..3 {
+        let options = format!("--key bank-{bank}/admin.key --output {bank}.json");
+        run_wulan(path, &format!("admin approve replace.json {options}"), 0);
+    }
+    run_wulan(path, "admin submit replace.json 0.json 1.json 2.json --key bank-0/admin.key", 0);
+    for key in ["bank-0/terminal.key", "bank-4/new.key"] {
+        run_wulan(path, &format!("admin confirm replace.json --key {key}"), 0);
+    }
+}

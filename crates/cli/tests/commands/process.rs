@@ -120,3 +120,22 @@ fn replicas_end_with_a_testnet_that_is_killed() {
         addresses.all(|address| TcpStream::connect(address).is_err())
     });
 }
+
+#[test]
+fn the_reason_for_a_failed_start_has_the_format_of_the_log() {
+    let directory = tempfile::tempdir().unwrap();
+    let home = directory.path().join("bank-0");
+    Testnet::start_cluster(directory.path()).stop_cluster();
+    let mut config: toml::Table =
+        fs::read_to_string(home.join("config.toml")).unwrap().parse().unwrap();
+    config.insert("log_format".into(), "json".into());
+    fs::write(home.join("config.toml"), config.to_string()).unwrap();
+    fs::remove_file(home.join("replica.key")).unwrap();
+    for command in ["start", "archive"] {
+        let output = Command::new(BINARY).args([command, "--home"]).arg(&home).output().unwrap();
+        let lines = serde_json::Deserializer::from_slice(&output.stderr).into_iter();
+        let lines: Vec<serde_json::Value> = lines.collect::<Result<_, _>>().unwrap();
+        assert!(lines.last().unwrap()["error"].as_str().unwrap().contains("replica.key"));
+        assert_eq!(output.status.code(), Some(1));
+    }
+}

@@ -104,12 +104,24 @@ pub(super) fn apply_setting<T: Serialize + DeserializeOwned>(
     key: &str,
     value: &toml::Value,
 ) -> Result<T> {
-    let mut root = toml::Value::try_from(target)?;
+    // TOML has no numeric keys, which tables by bank need.
+    let mut root = serde_json::to_value(target)?;
     let mut field = &mut root;
     for name in key.split('.') {
-        let table = field.as_table_mut().with_context(|| format!("--set {key}: no such key"))?;
-        field = table.entry(name).or_insert_with(|| toml::Table::new().into());
+        ensure!(field.is_object() || field.is_null(), "--set {key}: no such key");
+        field = &mut field[name];
     }
-    *field = value.clone();
-    root.try_into().with_context(|| format!("invalid --set {key}={value}"))
+    *field = serde_json::to_value(value)?;
+    serde_json::from_value(root).with_context(|| format!("invalid --set {key}={value}"))
+}
+
+#[test]
+fn setting_applies_to_parameters_with_acceptance_rules() {
+    let mut parameters = wulan_types::testing::TestCluster::new(4).genesis.parameters.clone();
+    let rule = wulan_types::AcceptanceRule { first_account: 0, last_account: 1, timeout_us: 1 };
+    parameters.acceptance_rules.insert(wulan_types::BankId(1), rule);
+    let changed = apply_setting(&parameters, "synthetic_reference_count", &10.into()).unwrap();
+    parameters.synthetic_reference_count = 10;
+    assert_eq!(changed, parameters);
+    assert!(apply_setting(&parameters, "synthetic_reference_count.x", &10.into()).is_err());
 }

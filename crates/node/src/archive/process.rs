@@ -147,9 +147,9 @@ pub fn create_archive(home_directory: &Path) -> Result<ArchiveStore> {
 /// Starts the archive in this process, which a panic then ends. Returns `None` if another process
 /// runs it. A first start creates the default directory, which cannot be a mount point if it is absent.
 pub fn start_archive(home_directory: &Path) -> Result<Option<ArchiveProcess>> {
+    start_logging(Home::read_config(home_directory)?.log_format)?;
     let member = HomeMember::open(home_directory)?;
     let config = member.home.config.archive.clone();
-    start_logging(member.home.config.log_format)?;
     install_panic_hook();
     lower_thread_priority(NICENESS);
     if !has_archive(home_directory, &config) {

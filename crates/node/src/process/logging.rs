@@ -3,7 +3,7 @@
 
 use std::io::{self, IsTerminal, Write};
 use std::sync::OnceLock;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -19,6 +19,7 @@ const QUEUE_LENGTH: usize = 16_384;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 static QUEUE: OnceLock<Sender<Command>> = OnceLock::new();
+static IS_JSON: AtomicBool = AtomicBool::new(false);
 static DROPPED_LINE_COUNT: AtomicU64 = AtomicU64::new(0);
 
 enum Command {
@@ -89,14 +90,25 @@ pub fn start_logging(format: LogFormat) -> io::Result<()> {
         .with_writer(move || QueueWriter(queue))
         .log_internal_errors(false)
         .with_ansi(io::stderr().is_terminal());
-    let _ = match format {
+    let result = match format {
         LogFormat::Text => builder.try_init(),
         LogFormat::Json => builder.json().flatten_event(true).try_init(),
     };
+    IS_JSON.store(result.is_ok() && matches!(format, LogFormat::Json), Ordering::Relaxed);
     if let Some(error) = error {
         tracing::warn!("ignoring WULAN_LOG={value:?}, and logging at the level info: {error}");
     }
     Ok(())
+}
+
+/// Logs the `reason` for an exit if standard error holds a log in JSON, and returns whether it does.
+pub fn log_exit_as_json(reason: &str) -> bool {
+    let is_json = IS_JSON.load(Ordering::Relaxed);
+    if is_json {
+        tracing::error!(target: UNFILTERED_TARGET, error = reason, "stopping");
+        flush_log();
+    }
+    is_json
 }
 
 /// Waits a bounded time for the queued lines to be written.

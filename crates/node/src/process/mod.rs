@@ -14,7 +14,7 @@ pub(crate) use self::fatal::{
 pub(crate) use self::limits::ConnectionLimits;
 pub use self::limits::raise_file_limit;
 pub(crate) use self::logging::get_dropped_line_count;
-pub use self::logging::{flush_log, start_logging};
+pub use self::logging::{flush_log, log_exit_as_json, start_logging};
 pub(crate) use self::notification::report_readiness;
 pub(crate) use self::service::ServiceSignals;
 pub use self::signals::{TerminationSignals, exit_on_signals};

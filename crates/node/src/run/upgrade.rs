@@ -64,7 +64,10 @@ pub(crate) fn run_upgrade(
 }
 
 fn is_space_error(error: &anyhow::Error) -> bool {
-    let mut causes = error.chain().filter_map(|cause| cause.downcast_ref::<io::Error>());
+    let mut causes = error.chain().filter_map(|cause| {
+        (cause.downcast_ref::<io::Error>())
+            .or_else(|| Some(&cause.downcast_ref::<wulan_client::ChangeFileError>()?.cause))
+    });
     causes.any(|cause| matches!(cause.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded))
 }
 
@@ -100,4 +103,17 @@ fn drive_upgrade(
         }
     }
     Ok(upgrade.get_key_history().clone())
+}
+
+#[test]
+fn key_changes_that_find_no_space_are_a_space_error() {
+    let directory = tempfile::tempdir().unwrap();
+    let file = wulan_client::ChangeFile(directory.path().into());
+    let genesis = wulan_types::testing::TestCluster::new(4).genesis;
+    let history = wulan_client::Cluster::new(genesis).unwrap().get_key_history();
+    for (kind, expected) in [(ErrorKind::StorageFull, true), (ErrorKind::IsADirectory, false)] {
+        let mut error = file.store_history(&history).unwrap_err();
+        error.cause = kind.into();
+        assert_eq!(is_space_error(&error.into()), expected, "{kind}");
+    }
 }

@@ -96,16 +96,17 @@ impl TransactionStatus {
     }
 }
 
-fn get_group_status(codes: impl Iterator<Item = StatusCode>) -> &'static str {
-    let mut group_status = None;
-    for code in codes {
-        match group_status {
-            _ if code == StatusCode::Pending => return code.as_str(),
-            Some(other) if other != code.as_str() => group_status = Some("PART"),
-            _ => group_status = Some(code.as_str()),
+/// Returns "" if no status is valid: `PDNG` permits no rejected transaction, and `PART` would look final.
+fn get_group_status(mut codes: impl Iterator<Item = StatusCode> + Clone) -> &'static str {
+    let has_code = |code| codes.clone().any(|own| own == code);
+    match (has_code(StatusCode::Pending), has_code(StatusCode::Rejected)) {
+        (true, true) => "",
+        (true, false) => StatusCode::Pending.as_str(),
+        (false, _) => {
+            let first = codes.next().unwrap_or(StatusCode::Rejected);
+            if codes.all(|code| code == first) { first.as_str() } else { "PART" }
         }
     }
-    group_status.unwrap_or(StatusCode::Rejected.as_str())
 }
 
 /// Returns whether the pacs.002 `report` answers the message with `digest`.
@@ -212,4 +213,19 @@ pub fn format_message_reject(code: &str, description: &str) -> String {
         &String::from_iter(description.chars().take(MAX_DESCRIPTION_CHARACTERS)),
     );
     text + "</RsnDesc></Rsn></admi.002.001.01></Document>\n"
+}
+
+#[test]
+fn group_status_is_not_pending_beside_a_rejection() {
+    use StatusCode::{Pending, Rejected, Settled};
+    for (codes, expected) in [
+        (&[Rejected, Pending][..], ""),
+        (&[Pending, Settled, Rejected], ""),
+        (&[Settled, Pending], "PDNG"),
+        (&[Settled, Rejected], "PART"),
+        (&[Settled, Settled], "ACSC"),
+        (&[], "RJCT"),
+    ] {
+        assert_eq!(get_group_status(codes.iter().copied()), expected, "{codes:?}");
+    }
 }

@@ -101,11 +101,20 @@ fn find_new_currency(block: &Block) -> Option<Currency> {
     })
 }
 
-fn opens_account(block: &Block, scope: PageScope) -> bool {
-    block.entries.iter().filter(|entry| entry.outcome == Outcome::Applied).any(|entry| {
-        matches!(&entry.operation, Operation::Bank(action) | Operation::RenewedBank(action, _)
-            if matches!(**action, BankAction::OpenAccount { account } if scope.contains_account(account)))
-    })
+/// Returns whether `entry` opens the account of `scope`, or adds its bank.
+fn creates_scope(entry: &Entry, scope: PageScope) -> bool {
+    entry.outcome == Outcome::Applied
+        && match &entry.operation {
+            Operation::Consortium(request) => matches!(
+                &request.proposal.action,
+                ConsortiumAction::AddBank { registration, .. }
+                    if scope == PageScope::Bank(registration.value.bank)
+            ),
+            operation => matches!(
+                operation.get_bank_action(),
+                Some(&BankAction::OpenAccount { account }) if scope.contains_account(account)
+            ),
+        }
 }
 
 fn verify_link(block: &Block, parent: Digest) -> Result<()> {
@@ -222,7 +231,7 @@ impl Replay<'_> {
                 Period::Time { from, .. } => block.header.ledger_time < from,
             };
             self.currency = self.currency.or_else(|| find_new_currency(&block));
-            is_known = is_known || opens_account(&block, scope);
+            is_known = is_known || block.entries.iter().any(|entry| creates_scope(entry, scope));
             block.list_postings(scope).iter().for_each(|posting| summary.append_posting(posting));
             summary.closing_height = height;
             if is_before_period {
@@ -238,7 +247,7 @@ impl Replay<'_> {
         let is_certified = certificate.header.compute_digest(&cluster_id) == parent
             && verify_certificate(self.history.get_committee(), &certificate, &block.entries);
         require_certificate(is_certified, certificate.header.height)?;
-        ensure!(is_known, "the account did not exist at the end of the period");
+        ensure!(is_known, "the account or bank did not exist at the end of the period");
         Ok(summary)
     }
 
