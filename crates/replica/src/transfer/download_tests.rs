@@ -95,3 +95,28 @@ fn request_for_a_pruned_block_gets_a_job_for_the_archive() {
         assert_eq!(job.serves_pruned_blocks(), is_pruned);
     }
 }
+
+/// Known issue B921. One cut may hold the windows of all lanes, and a gap at that block stays unfilled.
+#[test]
+#[should_panic(expected = "exceeds a message")]
+fn metadata_of_the_largest_block_fits_a_message() {
+    use wulan_types::{AccountId, BankId, BlockCertificate, Entry, Operation, Outcome, Request};
+    const MAX_MESSAGE_BYTES: usize = 16 << 20;
+    let signer = wulan_types::testing::TestCluster::new(4).create_signer("terminal", 0, 0);
+    let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
+    let request = Request::sign(&*signer, &Default::default(), 1, read, b"").unwrap();
+    let [empty_bytes, single_bytes] = [0, 1].map(|count| {
+        let entries = vec![Entry::new(&request, Outcome::Balance(0)); count];
+        let block = wulan_types::testing::create_bare_block(1, entries);
+        let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
+        let metadata = super::responses::create_metadata(&block, certificate, true);
+        borsh::object_length(&metadata).unwrap()
+    });
+    let window_bytes = wulan_mempool::MempoolConfig::default().cluster_window_bytes;
+    let request_count = window_bytes / (request.get_bytes().len() + size_of::<Request>());
+    let byte_count = request_count * (single_bytes - empty_bytes);
+    assert!(
+        byte_count <= MAX_MESSAGE_BYTES,
+        "the metadata of {request_count} requests, {byte_count} bytes, exceeds a message"
+    );
+}
