@@ -133,8 +133,10 @@ impl Progress {
             }
             _ => {}
         }
+        // The confirmation may follow the timeout. A replica that becomes unready ends it.
+        let is_confirming = self.recovery_time.is_some_and(|time| time < PROGRESS_TIMEOUT);
         require!(
-            waiting_time < PROGRESS_TIMEOUT,
+            waiting_time < PROGRESS_TIMEOUT + MAX_CONFIRMATION_TIME * u64::from(is_confirming),
             "stall: no progress for {} s, with {open_count} open submissions and the unready replicas {unready_ids:?}{}{}",
             PROGRESS_TIMEOUT / SECOND,
             failing_machine
