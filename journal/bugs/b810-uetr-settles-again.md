@@ -23,7 +23,9 @@ So the 129th gets `record_not_renewed`. Reading only the latest copies was rejec
 ## Cost
 
 Up to one standard capacity of records for each bank: with the defaults at most 1,000,000,000, or 5.7 GB of memory and 61 GB of disk (computed). 60,000 payments a second reach that in 4.6 hours.
-A `TxId` can no longer be reused on its day.
+A `TxId` can no longer be reused on its day. A record stores no acceptance time, so that day is the one of its execution or resolution, up to 28 s later.
+A model that tested the fix showed that a payment which executes just after midnight therefore binds its `TxId` for the next day too, where another payment gets `AM05`.
+We kept that: the alternative pays the first minutes' payments of each day twice.
 
 ## What remains
 

@@ -13,6 +13,7 @@ It is at most 2 s long, so its midpoint is within 1 s of that median. The propos
 |---|---|
 | A margin of 2.5 s around the median | `advance_time` must subtract it, so a receipt could be 2.5 s behind its proposal, and requests would exceed `MAX_BACKDATING`. |
 | The range for voters, with the median for the proposer | The proposer's median can still be 2 s below a voter's range. |
+| The plain midpoint | It was built first. A model that tested it moved ledger time 0.11 s ahead with 2 of 5 clocks at +2.24 s. So a proposer now stays within 1 s of its median. |
 | No limit on the range | 11 to 15 wrong clocks would move ledger time. So an end counts only within 2.25 s of the median. |
 
 ## Cost

@@ -96,7 +96,7 @@ pub struct RoundContent {
     pub executed_slot: Slot,
     /// How many rounds, with this one, the signer has sealed since it started the next epoch.
     pub closing_round_count: u64,
-    /// The midpoint of the signer's [`crate::Host::get_cluster_times`].
+    /// A time within the signer's [`crate::Host::get_cluster_times`].
     pub timestamp: Micros,
 }
 

@@ -73,8 +73,10 @@ impl State {
         let (check, used) = (approved.create_check(&self.cluster_id), &self.totals.used_approvals);
         let is_unused = self.applied_proposals.find_row(&check.digest).is_none()
             && used.approvers.get(&(approved.expires_at, check.digest)).is_none();
+        // A replacement may have made the approver's key the admin key.
+        let is_second_key = !self.rules.enforces_second_key || self.get_admin(bank).0 != check.key;
         require_condition(
-            self.find_approver(bank) == Some(check.key) && is_unused,
+            self.find_approver(bank) == Some(check.key) && is_second_key && is_unused,
             Rejection::InsufficientApprovals,
         )?;
         require_condition(

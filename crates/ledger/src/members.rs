@@ -65,10 +65,7 @@ impl State {
             };
             let is_valid = current_key == Some(old_key) && !key.is_weak();
             require_condition(is_valid, Rejection::InvalidArgument)?;
-            // Naming an approver needs no proof, so another bank's must not block a key.
-            let is_approver =
-                self.rules.enforces_second_key && self.find_approver(bank) == Some(key);
-            let is_unused = !is_approver && !self.is_known_key(&key) && new_keys.insert(key);
+            let is_unused = !self.is_known_key(&key) && new_keys.insert(key);
             require_condition(is_unused, Rejection::AlreadyExists)?;
         }
         if let Some((keys, node)) = replacement.replica.zip(self.find_member_node(bank)) {

@@ -2,13 +2,22 @@
 
 use std::ops::RangeInclusive;
 
+use wulan_consensus::MAX_TIMESTAMP_LEAD;
 use wulan_types::{MILLISECOND, Rules, Threshold};
 
 /// Two permitted clocks differ by up to 2 s, and a measured offset includes the link's delay.
 const MAX_CLOCK_SPREAD: u64 = 2_250 * MILLISECOND;
 
-/// Returns the offsets between which a cut's timestamp is current, unless most members are silent.
-/// `offsets` has one for each member, and `None` for a silent one.
+/// Offsets of the members' clocks from the own monotonic one.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct ClockRange {
+    /// A cut's timestamp is current between these.
+    pub offsets: RangeInclusive<i64>,
+    /// That of an own cut's timestamp.
+    pub proposed_offset: i64,
+}
+
+/// Returns `None` if most members are silent. `offsets` has one for each member, and `None` for a silent one.
 ///
 /// The range has the median, which only a majority of fast clocks can raise. A faulty member can choose
 /// that median for each receiver, among correct clocks. But the range from the (f + 1)-th slowest to the
@@ -17,19 +26,20 @@ const MAX_CLOCK_SPREAD: u64 = 2_250 * MILLISECOND;
 pub(crate) fn select_clock_range(
     mut offsets: Vec<Option<i64>>,
     rules: Rules,
-) -> Option<RangeInclusive<i64>> {
+) -> Option<ClockRange> {
     offsets.sort_unstable();
     let median = offsets[(offsets.len() - 1) / 2]?;
-    if !rules.tolerates_clock_spread {
-        return Some(median..=median);
-    }
     let index = Threshold::ClockBound.get_size(offsets.len()) - 1;
+    let is_permitted =
+        |bound: &i64| rules.tolerates_clock_spread && bound.abs_diff(median) <= MAX_CLOCK_SPREAD;
     let heard_offsets = offsets.iter().flatten().copied();
     let [slowest, fastest] = [heard_offsets.clone().nth(index), heard_offsets.rev().nth(index)]
-        .map(|bound| {
-            bound.filter(|own| own.abs_diff(median) <= MAX_CLOCK_SPREAD).unwrap_or(median)
-        });
-    Some(slowest.min(median)..=fastest.max(median))
+        .map(|bound| bound.filter(is_permitted).unwrap_or(median));
+    let (slowest, fastest) = (slowest.min(median), fastest.max(median));
+    // Execution subtracts this lead, so a correct proposer never moves ledger time past the median.
+    let max_offset = median.saturating_add_unsigned(MAX_TIMESTAMP_LEAD);
+    let proposed_offset = slowest.midpoint(fastest).min(max_offset);
+    Some(ClockRange { offsets: slowest..=fastest, proposed_offset })
 }
 
 #[cfg(test)]
@@ -52,7 +62,7 @@ mod tests {
                     .unwrap()
             });
             let distances = ranges.clone().cartesian_product(ranges).map(|(proposer, voter)| {
-                let timestamp = proposer.start().midpoint(*proposer.end());
+                let (timestamp, voter) = (proposer.proposed_offset, voter.offsets);
                 (voter.start() - timestamp).max(timestamp - voter.end())
             });
             distances.max().unwrap()
@@ -72,7 +82,14 @@ mod tests {
     fn a_minority_of_wrong_clocks_does_not_extend_the_range() {
         for error in [-HOUR, -3 * SECOND, 3 * SECOND, HOUR] {
             let offsets = [vec![Some(0); 16], vec![Some(error); 15]].concat();
-            assert_eq!(select_clock_range(offsets, Rules::from_version(6)), Some(0..=0));
+            assert_eq!(select_clock_range(offsets, Rules::from_version(6)).unwrap().offsets, 0..=0);
         }
+    }
+
+    #[test]
+    fn a_minority_of_fast_clocks_moves_no_correct_proposer_beyond_the_lead() {
+        let offsets = [vec![Some(0); 16], vec![Some(2_240_000); 15]].concat();
+        let range = select_clock_range(offsets, Rules::from_version(6)).unwrap();
+        assert_eq!(range.proposed_offset, SECOND);
     }
 }

@@ -36,7 +36,7 @@ pub struct Rules {
     /// The record of a used approval ends with the approval, and their count has a limit.
     pub expires_used_approvals: bool,
     /// A barred admin key needs its approver to enrol the settlement agent again, and cannot be
-    /// replaced by the approver's key.
+    /// its own approver.
     pub enforces_second_key: bool,
     /// A trial at a higher load does not acquit a slow protocol, even a robust one.
     pub discounts_loaded_trials: bool,

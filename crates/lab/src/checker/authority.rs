@@ -199,17 +199,14 @@ impl AuthorityModel {
         operation: &Operation,
         agent_key: Option<PublicKey>,
     ) -> Option<Rejection> {
-        if let Operation::Consortium(request) = operation {
-            let replacement = request.get_key_replacement()?;
-            let approver = self.approvers.get(&replacement.bank)?;
-            let mut keys = replacement.list_keys();
-            return keys.any(|(_, new)| new.key == *approver).then_some(Rejection::AlreadyExists);
+        if let Some(BankAction::EnrolApproved(approved)) = operation.get_bank_action() {
+            let is_admin = self.keys.get(&approved.approval.key) == Some(&(bank, Role::Admin));
+            return is_admin.then_some(Rejection::InsufficientApprovals);
         }
         let key = operation.get_enrolment()?.terminal;
-        let is_approved = matches!(operation.get_bank_action(), Some(BankAction::EnrolApproved(_)));
         let is_revival =
             agent_key == Some(key) && self.keys.get(&key) != Some(&(bank, Role::Terminal));
-        (is_revival && !is_approved && self.barred_banks.contains(&bank))
+        (is_revival && self.barred_banks.contains(&bank))
             .then_some(Rejection::InsufficientApprovals)
     }
 

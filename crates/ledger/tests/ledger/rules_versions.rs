@@ -114,8 +114,8 @@ fn a_barred_admin_key_alone_does_not_revive_the_settlement_agent() {
 }
 
 #[test]
-fn the_approver_does_not_become_the_admin_key() {
-    for (version, expected) in [(5, Applied), (6, Rejected(AlreadyExists))] {
+fn an_admin_key_is_not_its_own_approver() {
+    for (version, expected) in [(5, Applied), (6, Rejected(InsufficientApprovals))] {
         let mut fixture = create_barred_fixture(version);
         let (role, bank, index) = APPROVER;
         let signer = fixture.cluster.create_signer(role, bank, index);
@@ -126,7 +126,14 @@ fn the_approver_does_not_become_the_admin_key() {
         let admin = Some(NewAdminKey { admin_key, revoke_terminals_from: 0 });
         let replacement = KeyReplacement { bank: BankId(0), admin, replica: None };
         let action = ConsortiumAction::ReplaceKeys(replacement.into());
-        assert_eq!(fixture.run_consortium_action(action), expected);
+        // A thief can name any key as the approver, which must not block its replacement.
+        assert_eq!(fixture.run_consortium_action(action), Applied);
+        let BankAction::Enrol(enrolment) = fixture.create_enrolment(TERMINAL, 0) else {
+            unreachable!()
+        };
+        let approved =
+            fixture.approve_enrolment(APPROVER, enrolment, Permissions::UNRESTRICTED, DAY);
+        assert_eq!(fixture.run_operation(APPROVER, Operation::Bank(approved.into())), expected);
     }
 }
 

@@ -13,7 +13,7 @@ use wulan_types::{
 
 use crate::Hooks;
 use crate::context::Context;
-use crate::member_clocks::select_clock_range;
+use crate::member_clocks::{ClockRange, select_clock_range};
 
 /// The successors that a chained protocol needs to commit a block.
 const CHAIN_LENGTH: u32 = 2;
@@ -113,8 +113,18 @@ impl InstanceHost<'_> {
     }
 
     fn create_timestamp(&self) -> Micros {
-        let times = self.get_cluster_times();
-        times.map_or(self.context.get_unix_time(), |times| times.start().midpoint(*times.end()))
+        let offset = self.find_clock_range().map(|range| range.proposed_offset);
+        offset
+            .map_or(self.context.get_unix_time(), |own| self.context.now.saturating_add_signed(own))
+    }
+
+    fn find_clock_range(&self) -> Option<ClockRange> {
+        let Context { keyring, environment, peers, .. } = self.context;
+        let offsets = peers.list_clock_offsets(keyring.own_id, environment.clock_offset_us);
+        select_clock_range(
+            offsets,
+            wulan_types::Rules::from_version(self.configuration.rules_version),
+        )
     }
 
     fn is_censoring(&self, cut: &Cut) -> bool {
@@ -137,10 +147,8 @@ impl Host for InstanceHost<'_> {
     }
 
     fn get_cluster_times(&self) -> Option<RangeInclusive<Micros>> {
-        let Context { now, keyring, environment, peers, .. } = self.context;
-        let offsets = peers.list_clock_offsets(keyring.own_id, environment.clock_offset_us);
-        let rules = wulan_types::Rules::from_version(self.configuration.rules_version);
-        let (slowest, fastest) = select_clock_range(offsets, rules)?.into_inner();
+        let now = self.context.now;
+        let (slowest, fastest) = self.find_clock_range()?.offsets.into_inner();
         Some(now.saturating_add_signed(slowest)..=now.saturating_add_signed(fastest))
     }
 
