@@ -33,6 +33,26 @@ impl Cluster {
         }
         Arc::clone(&state)
     }
+
+    /// Fails if a holder of retired keys could have made `receipt` up.
+    fn check_signers(
+        &self,
+        receipt: &wulan_types::Receipt,
+        block_proof_json: Option<&str>,
+        allow_retired_keys: bool,
+    ) -> PyResult<()> {
+        let proof = block_proof_json.map(|json| parse_proof(json, "a block proof")).transpose()?;
+        let (cluster, header) = (self.get_state(), &receipt.certificate.header);
+        if allow_retired_keys
+            || !cluster.has_retired_signers(receipt)
+            || proof.is_some_and(|proof| cluster.verify_block_proof(&proof, header))
+        {
+            return Ok(());
+        }
+        Err(InvalidReceiptError::new_err(
+            "too few of the receipt's signers still have their keys, so it needs a current block_proof_json, which `wulan verify-receipt --save-block-proof` writes",
+        ))
+    }
 }
 
 #[pymethods]
@@ -65,12 +85,14 @@ impl Cluster {
             .map_err(create_value_error)
     }
 
-    #[pyo3(signature = (receipt_json, request=None, *, reading_key_file=None))]
+    #[pyo3(signature = (receipt_json, request=None, *, reading_key_file=None, block_proof_json=None, allow_retired_keys=false))]
     fn verify_receipt(
         &self,
         receipt_json: &str,
         request: Option<&Request>,
         reading_key_file: Option<PathBuf>,
+        block_proof_json: Option<&str>,
+        allow_retired_keys: bool,
     ) -> PyResult<Receipt> {
         let mut receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
         if !self.get_state().verify_receipt(&receipt) {
@@ -79,6 +101,7 @@ impl Cluster {
                 self.get_id()
             )));
         }
+        self.check_signers(&receipt, block_proof_json, allow_retired_keys)?;
         let digest = receipt.proof.entry.request_digest;
         if let Some(request) = request.filter(|request| !request.has_result(&receipt)) {
             return Err(InvalidReceiptError::new_err(format!(
@@ -118,13 +141,20 @@ impl Cluster {
         })
     }
 
-    fn verify_closed_day(&self, closed_day_json: &str) -> PyResult<ClosedDay> {
+    #[pyo3(signature = (closed_day_json, *, block_proof_json=None, allow_retired_keys=false))]
+    fn verify_closed_day(
+        &self,
+        closed_day_json: &str,
+        block_proof_json: Option<&str>,
+        allow_retired_keys: bool,
+    ) -> PyResult<ClosedDay> {
         let closed: wulan_types::ClosedDay = parse_proof(closed_day_json, "a closed day")?;
         if !(self.get_state().verify_receipt(&closed.receipt) && closed.verify_positions()) {
             let message =
                 format!("the receipt does not prove the positions in cluster {}", self.get_id());
             return Err(InvalidReceiptError::new_err(message));
         }
+        self.check_signers(&closed.receipt, block_proof_json, allow_retired_keys)?;
         Ok(ClosedDay(closed))
     }
 }

@@ -73,6 +73,8 @@ class Cluster:
         request: Request | None = None,
         *,
         reading_key_file: str | PathLike[str] | None = None,
+        block_proof_json: str | None = None,
+        allow_retired_keys: bool = False,
     ) -> Receipt:
         """Verify a receipt offline, and that it is the result of `request` if one is given.
 
@@ -80,13 +82,23 @@ class Cluster:
         only if `rejection` is None and `is_repeat` is false. The first receipt of a repeated
         transfer counts as its result only once that `Request` has been submitted. So does
         `return_window_ended`, because an equal return may have settled earlier.
+
+        Once too few of its signers still have their keys, a holder of retired keys could have made
+        it up. It then needs the `block_proof_json` that `wulan verify-receipt --save-block-proof`
+        writes. Pass `allow_retired_keys` only for a receipt that you stored before that change.
         """
 
     def verify_statement(self, statement_json: str) -> Statement:
         """Verify a statement offline. Raises InvalidReceiptError."""
 
-    def verify_closed_day(self, closed_day_json: str) -> ClosedDay:
-        """Verify a business day's positions offline. Raises InvalidReceiptError."""
+    def verify_closed_day(
+        self,
+        closed_day_json: str,
+        *,
+        block_proof_json: str | None = None,
+        allow_retired_keys: bool = False,
+    ) -> ClosedDay:
+        """Verify a business day's positions offline, like a receipt. Raises InvalidReceiptError."""
 
 @final
 class Key:

@@ -2,6 +2,7 @@
 
 mod admin;
 mod cluster;
+mod confirmation;
 mod descriptions;
 mod files;
 mod history;
@@ -16,6 +17,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::{Args, Parser, Subcommand};
+use tokio::runtime::Runtime;
 use wulan_types::{FundingDirection, ReturnReason};
 
 use crate::admin::{agents, currency, liquidity, members, participants};
@@ -134,8 +136,15 @@ struct HomeArguments {
     home_directory: PathBuf,
 }
 
-fn run_async(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(command)
+fn run_on<T>(runtime: Runtime, command: impl Future<Output = Result<T>>) -> Result<T> {
+    let result = runtime.block_on(command);
+    // Dropping the runtime would wait for each name lookup, also that of a replica that was passed over.
+    runtime.shutdown_background();
+    result
+}
+
+fn run_async<T>(command: impl Future<Output = Result<T>>) -> Result<T> {
+    run_on(tokio::runtime::Builder::new_current_thread().enable_all().build()?, command)
 }
 
 /// Like [`run_async`], with threads that verify pages in parallel.
@@ -143,7 +152,7 @@ fn run_parallel(command: impl Future<Output = Result<Exit>>) -> Result<Exit> {
     const MAX_THREAD_COUNT: usize = 8;
     let thread_count = std::thread::available_parallelism()?.get().min(MAX_THREAD_COUNT);
     let mut builder = tokio::runtime::Builder::new_multi_thread();
-    builder.worker_threads(thread_count).enable_all().build()?.block_on(command)
+    run_on(builder.worker_threads(thread_count).enable_all().build()?, command)
 }
 
 fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
@@ -215,6 +224,23 @@ fn main() -> ExitCode {
         printer.print_error(&error);
         Exit::Error.into()
     })
+}
+
+#[test]
+fn a_finished_command_does_not_wait_for_a_name_lookup() {
+    let (release, released) = std::sync::mpsc::channel();
+    let (report, reported) = std::sync::mpsc::channel();
+    let (start, started) = tokio::sync::oneshot::channel();
+    let look_up_name = move || {
+        _ = start.send(());
+        report.send(released.recv_timeout(std::time::Duration::from_secs(60)))
+    };
+    let command = async {
+        tokio::task::spawn_blocking(look_up_name);
+        Ok(started.await?)
+    };
+    assert!(run_async(command).is_ok() && release.send(()).is_ok());
+    assert_eq!(reported.recv(), Ok(Ok(())));
 }
 
 #[test]

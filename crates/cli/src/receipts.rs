@@ -8,10 +8,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use wulan_client::{ClientError, ProofJsonError, ReferenceLookup, parse_proof_json};
 use wulan_types::{
-    Absence, BlockCertificate, Currency, EntryPosition, Outcome, PaymentStatus, Receipt, Reference,
-    Refusal, Rejection, Remittance, RequestId, ReturnLink, ReturnReason, Signed, Threshold,
+    Absence, Currency, EntryPosition, Outcome, PaymentStatus, Receipt, Reference, Refusal,
+    Rejection, Remittance, RequestId, ReturnLink, ReturnReason, Signed, Threshold,
 };
 
+use crate::confirmation::ConfirmationArguments;
 use crate::descriptions::{describe_amount, describe_operation, describe_remittance};
 use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time};
@@ -23,6 +24,8 @@ pub struct VerifyReceiptArguments {
     path: PathBuf,
     #[command(flatten)]
     genesis: GenesisFile,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
 }
 
 /// The `status` field of the JSON output.
@@ -32,6 +35,8 @@ pub enum Status {
     Settled,
     /// Only `verify-receipt` reports it. The caller that repeats an operation gets `Settled`.
     AlreadySettled,
+    /// Only `verify-receipt` reports it, for an entry that has a reference but moves no money.
+    Recorded,
     /// Not final: the payee has yet to answer.
     Reserved,
     Rejected,
@@ -46,6 +51,7 @@ impl Status {
         match self {
             Self::Settled => ("settled", Exit::Success),
             Self::AlreadySettled => ("repeat", Exit::Repeat),
+            Self::Recorded => ("recorded", Exit::Repeat),
             Self::Reserved => ("reserved", Exit::Unknown),
             Self::Rejected => ("rejected", Exit::Rejected),
             Self::NeverExecuted => ("never executed", Exit::Rejected),
@@ -78,6 +84,9 @@ pub struct RequestResult {
     remittance: Option<Remittance>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_unreadable: bool,
+    /// Whether a holder of retired keys could have made the receipt up.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub has_retired_signers: bool,
     /// Whether another request carried out the operation.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_repeat: bool,
@@ -108,6 +117,7 @@ impl RequestResult {
             reference: None,
             remittance: None,
             is_unreadable: false,
+            has_retired_signers: false,
             is_repeat: false,
             first_position: None,
             reservation: None,
@@ -302,13 +312,14 @@ pub fn run_verify_receipt(arguments: VerifyReceiptArguments, printer: Printer) -
         Ok(receipt) => receipt,
         Err(result) => return Ok(result.print_with_advice("", printer)),
     };
-    Ok(verify_receipt(&arguments.genesis, receipt, printer)?.print_with_advice("", printer))
+    let result = verify_receipt(&arguments.genesis, &arguments.confirmation, receipt)?;
+    Ok(result.print_with_advice("", printer))
 }
 
 pub fn verify_receipt(
     genesis: &GenesisFile,
+    confirmation: &ConfirmationArguments,
     receipt: Receipt,
-    printer: Printer,
 ) -> Result<RequestResult> {
     let cluster = genesis.open_cluster()?;
     let committee = cluster.get_committee();
@@ -336,15 +347,12 @@ pub fn verify_receipt(
             None,
             "the request is newer than the block that holds it",
         )
+    } else if let Some(result) = confirmation.find_doubt(&cluster, &receipt)? {
+        result
     } else {
-        let BlockCertificate { header, signatures } = &receipt.certificate;
-        let keys = &committee.get_at_epoch(header.epoch).keys;
-        if signatures
-            .iter()
-            .any(|&(bank, _)| committee.is_retired_key(bank, &keys[usize::from(bank)]))
-        {
-            printer.print_note("note: a key that signed this receipt has since been replaced; if you got the receipt after that, confirm it with a new `wulan statement --day`");
-        }
+        let entry = &receipt.proof.entry;
+        let is_message =
+            entry.operation.get_reference().is_some() && entry.get_movement().is_none();
         let result = match receipt.proof.entry.get_late_return() {
             Some(_) => RequestResult::from_inconclusive(
                 receipt.proof.entry.id,
@@ -353,7 +361,11 @@ pub fn verify_receipt(
             None => RequestResult::from_receipt(receipt),
         };
         let is_repeat = result.is_repeat && result.status != Status::Reserved;
-        let status = if is_repeat { Status::AlreadySettled } else { result.status };
+        let status = match result.status {
+            _ if is_repeat => Status::AlreadySettled,
+            Status::Settled if is_message => Status::Recorded,
+            status => status,
+        };
         RequestResult { status, currency: cluster.get_currency(), ..result }
     };
     Ok(result)

@@ -10,6 +10,7 @@ mod change_file;
 mod client;
 mod clock;
 mod cluster;
+mod confirmation;
 mod connection;
 mod currency;
 mod day_heights;
@@ -25,6 +26,7 @@ mod positions;
 mod proof_json;
 mod pruning;
 mod references;
+mod renewal;
 mod reservations;
 mod returns;
 mod selector;
@@ -37,6 +39,7 @@ mod verifier;
 pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, create_nonce};
 pub use cluster::Cluster;
+pub use confirmation::Confirmation;
 pub use encryption::{EncryptionError, RemittanceKeys, Secret, SecretKind};
 pub use options::{ClientOptions, DelayFunction};
 pub use pages::{FeedContents, FeedEnd, FeedOptions, FeedStream, VerifiedPage};
@@ -120,6 +123,12 @@ pub enum ClientError {
         "the replicas refuse the query because this machine's clock is a minute or more behind"
     )]
     SlowClock,
+    #[error(
+        "a replica has block {0}, but a later gap in the history leaves it without a proof; f + 1 archives can supply its rows without events, and `wulan rebuild-statement` needs one"
+    )]
+    UnprovableBlock(Height),
+    #[error("a replica's receipt at {0} is signed with retired keys, and is not in the ledger")]
+    ForgedReceipt(EntryPosition),
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("cannot read the remittances of the statement: {0}")]
@@ -127,9 +136,15 @@ pub enum ClientError {
 }
 
 impl ClientError {
-    /// Returns whether the replicas that answered have pruned the data. An absent one may have it.
+    /// Returns whether the replicas that answered have pruned the data or its proof. An absent one
+    /// may have it.
     pub fn is_pruning(&self) -> bool {
-        matches!(self, Self::Refused(Refusal::TooOld) | Self::ArchivesUnavailable { .. })
+        matches!(
+            self,
+            Self::Refused(Refusal::TooOld)
+                | Self::ArchivesUnavailable { .. }
+                | Self::UnprovableBlock(_)
+        )
     }
 
     /// Returns whether the same call may succeed once an outage or an overload has ended.

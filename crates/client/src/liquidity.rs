@@ -50,6 +50,10 @@ impl Client {
                 _ => ClientError::Timeout,
             });
         }
+        // The report's entry has the request's digest too, so a replica may answer with its receipt.
+        if let Some(report) = own_receipt.proof.entry.get_liquidity_report() {
+            return Ok((report.clone(), *own_receipt));
+        }
         let EntryPosition { height, index } = own_receipt.get_position();
         let position = EntryPosition { height, index: index + 1 };
         match self.repeat_query(QueryKind::PaymentReceipt { position }).await? {

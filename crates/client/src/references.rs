@@ -1,11 +1,14 @@
 //! What became of a payment, as f + 1 replicas state it. A status carries no proof.
 
+use std::pin::pin;
+
 use futures_util::future::try_join_all;
-use tokio::time::Instant;
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, timeout};
 use wulan_types::{
     BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, Outcome, PaymentStatus,
-    QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Rejection, Request, StatusSubject,
-    Threshold,
+    QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request,
+    StatusSubject, Threshold,
 };
 
 use crate::agreement::ReplicaPoll;
@@ -13,6 +16,8 @@ use crate::{Client, ClientError};
 
 /// The most polls of one call that are in flight.
 const MAX_POLL_COUNT: usize = 64;
+/// The most lookups of a request's payment that one client has in flight.
+pub(crate) const MAX_PAYMENT_LOOKUPS: usize = 32;
 
 /// What [`Client::look_up_reference`] found.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -138,16 +143,18 @@ impl Client {
         let status = statuses.into_iter().find(|&status| status != PaymentStatus::Unused);
         let mut lookup =
             ReferenceLookup { status: status.unwrap_or(PaymentStatus::Unused), receipt: None };
-        if let Some(position) = lookup.status.get_position()
-            && let Some(mut receipt) = self.fetch_verdict(position).await?
-        {
-            self.complete_receipt(&mut receipt).await;
-            lookup.receipt = Some(receipt);
+        let Some(position) = lookup.status.get_position() else { return Ok(lookup) };
+        lookup.receipt = match self.fetch_verdict(position).await {
+            Err(error) if error.is_pruning() => None,
+            result => result?,
+        };
+        if let Some(receipt) = &mut lookup.receipt {
+            self.complete_receipt(receipt).await;
         }
         Ok(lookup)
     }
 
-    /// Returns `None` if no replica that answers has the entry, or it is an import.
+    /// Returns `None` if the entry is pruned, or is an import.
     async fn fetch_verdict(
         &self,
         position: EntryPosition,
@@ -156,37 +163,70 @@ impl Client {
             Ok(QueryAnswer::Receipt(receipt)) if receipt.proof.entry.is_verdict() => {
                 Ok(Some(receipt))
             }
-            Ok(_) => Ok(None),
-            Err(error) if error.is_pruning() => Ok(None),
+            Ok(_) | Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
             Err(error) => Err(error),
         }
     }
 
+    /// Waits for as long as other lookups succeed, so an outage costs a long queue one timeout.
+    async fn acquire_lookup_permit(&self) -> Result<SemaphorePermit<'_>, ClientError> {
+        let mut acquisition = pin!(self.0.lookup_permits.acquire());
+        loop {
+            let lookup_count = self.0.state.lock().lookup_count;
+            match timeout(self.get_query_timeout(), &mut acquisition).await {
+                Ok(Ok(permit)) => return Ok(permit),
+                Err(_) if self.0.state.lock().lookup_count > lookup_count => {}
+                _ => return Err(ClientError::Timeout),
+            }
+        }
+    }
+
+    /// Fails only for a cause that may end. `None` means that the payment cannot be looked up.
     async fn look_up_payment(
         &self,
         operation: &Operation,
         min_height: Height,
-    ) -> Option<ReferenceLookup> {
-        let subject = operation.view_payment().and(StatusSubject::from_operation(operation))?;
-        let status = self.poll_subjects(&[subject], min_height).await.ok()?.pop()?;
-        let receipt = match status {
-            PaymentStatus::Settled(position)
-            | PaymentStatus::Rejected { position: Some(position), .. } => {
-                self.fetch_verdict(position).await.ok()?
-            }
-            _ => None,
+    ) -> Result<Option<ReferenceLookup>, ClientError> {
+        let subject = operation.view_payment().and(StatusSubject::from_operation(operation));
+        let Some(subject) = subject else { return Ok(None) };
+        let _permit = self.acquire_lookup_permit().await?;
+        let read_lookup = async {
+            let status = self.poll_subjects(&[subject], min_height).await?[0];
+            let receipt = match status {
+                PaymentStatus::Settled(position)
+                | PaymentStatus::Rejected { position: Some(position), .. } => {
+                    self.fetch_verdict(position).await?
+                }
+                _ => None,
+            };
+            Ok::<_, ClientError>(ReferenceLookup { status, receipt })
         };
-        Some(ReferenceLookup { status, receipt })
+        match read_lookup.await {
+            Err(error) if error.is_transient() => Err(error),
+            result => {
+                self.0.state.lock().lookup_count += 1;
+                Ok(result.ok())
+            }
+        }
     }
 
     /// Returns the receipt that proves the result of the executed operation of `receipt`: for a payment
     /// that came too late or under another tag key, that of its first result.
-    /// Fails with the rejection if that is no verdict.
+    /// The inner error is the rejection, if that is no verdict.
     pub(crate) async fn find_verdict(
         &self,
         receipt: Box<Receipt>,
-    ) -> Result<Box<Receipt>, Rejection> {
-        let entry = &receipt.proof.entry;
+    ) -> Result<Result<Box<Receipt>, Rejection>, ClientError> {
+        let (entry, position) = (&receipt.proof.entry, receipt.get_position());
+        // Boxed, so that the futures of all other requests stay small.
+        let look_up_payment = || Box::pin(self.look_up_payment(&entry.operation, position.height));
+        // Once its record has expired, the reference can belong to a later, equal payment.
+        let find_earlier_receipt = |lookup: ReferenceLookup| {
+            lookup.receipt.filter(|first| {
+                let resolution = first.proof.entry.operation.get_resolution();
+                resolution.map_or(first.get_position(), |own| own.reservation) < position
+            })
+        };
         let reason = match entry.get_inconclusive_rejection() {
             Some(Rejection::PaymentExpired) => Rejection::PaymentExpired,
             Some(reason @ Rejection::ContentNotComparable)
@@ -194,30 +234,34 @@ impl Client {
             {
                 reason
             }
-            Some(reason) => return Err(reason),
+            Some(reason) => return Ok(Err(reason)),
             None if entry.get_late_return().is_some() => Rejection::ReturnWindowEnded,
             // Only the resolution has the payee's reason.
             None if matches!(entry.outcome, Outcome::Rejected(reason) if reason.is_release()) => {
-                let height = receipt.get_position().height;
-                let lookup = Box::pin(self.look_up_payment(&entry.operation, height)).await;
-                return Ok(lookup.and_then(|own| own.receipt).unwrap_or(receipt));
+                let first = look_up_payment().await.ok().flatten().and_then(find_earlier_receipt);
+                let release = first.filter(|own| own.proof.entry.outcome == entry.outcome);
+                return Ok(Ok(release.unwrap_or(receipt)));
             }
-            None => return Ok(receipt),
+            None => return Ok(Ok(receipt)),
         };
-        // Boxed, so that the futures of all other requests stay small.
-        let lookup =
-            Box::pin(self.look_up_payment(&entry.operation, receipt.get_position().height)).await;
-        let lookup = lookup.ok_or(reason)?;
+        let Some(lookup) = look_up_payment().await? else { return Ok(Err(reason)) };
         let is_confirmed = lookup.status == PaymentStatus::Rejected { reason, position: None };
-        lookup.receipt.or(is_confirmed.then_some(receipt)).ok_or(reason)
+        Ok(find_earlier_receipt(lookup).or(is_confirmed.then_some(receipt)).ok_or(reason))
     }
 
     /// Finds the verdict on the payment of `request`, which has expired without executing. An equal
     /// undated transfer in a later lifetime is another payment.
-    pub(crate) async fn find_equal_verdict(&self, request: &Request) -> Option<Box<Receipt>> {
-        let receipt = self.look_up_payment(&request.operation, 0).await?.receipt?;
-        let (genesis, transfer) =
-            (self.0.cluster.get_genesis(), request.operation.get_referenced_transfer()?);
+    pub(crate) async fn find_equal_verdict(
+        &self,
+        request: &Request,
+    ) -> Result<Option<Box<Receipt>>, ClientError> {
+        let receipt =
+            self.look_up_payment(&request.operation, 0).await?.and_then(|own| own.receipt);
+        let Some((receipt, transfer)) = receipt.zip(request.operation.get_referenced_transfer())
+        else {
+            return Ok(None);
+        };
+        let genesis = self.0.cluster.get_genesis();
         let expires_at = *genesis.parameters.get_validity_window(request.id.created_at).end();
         if let Some(delay_us) = receipt.certificate.header.ledger_time.checked_sub(expires_at)
             && transfer.terms.date.is_none()
@@ -225,18 +269,12 @@ impl Client {
             // A quorum may have lengthened the lifetime since the request.
             let initial =
                 genesis.get_reference_limits(transfer.from.bank, wulan_types::Lifetime::Standard);
-            if delay_us
-                > self
-                    .read_reference_rules()
-                    .await
-                    .ok()?
-                    .standard_lifetime_us
-                    .min(initial.window_us)
-            {
-                return None;
+            let current_lifetime_us = self.read_reference_rules().await?.standard_lifetime_us;
+            if delay_us > current_lifetime_us.min(initial.window_us) {
+                return Ok(None);
             }
         }
-        Some(receipt)
+        Ok(Some(receipt))
     }
 }
 

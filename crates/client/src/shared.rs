@@ -25,6 +25,8 @@ pub(crate) struct State {
     pub(crate) silent_replicas: BTreeMap<ReplicaId, tokio::time::Instant>,
     /// The latest reading for which the members have accepted a query.
     pub(crate) accepted_clock: Option<crate::clock::ClockReading>,
+    /// The finished lookups of payments.
+    pub(crate) lookup_count: u64,
     pub(crate) feed_source: crate::pages::FeedSource,
     pub(crate) watch_queue: crate::reservations::WatchQueue,
     pub(crate) waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
@@ -38,6 +40,8 @@ pub(crate) struct Shared {
     pub(crate) observer: Option<Client>,
     /// Set only in that client, which connects to this node in place of `home_replica`, and to no member.
     pub(crate) observed_node: Option<NewNode>,
+    /// For searches of the history, of which a replica serves few at a time.
+    pub(crate) lookup_permits: tokio::sync::Semaphore,
     pub(crate) state: Mutex<State>,
     pub(crate) signer: Arc<dyn ClientSigner>,
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use parking_lot::RwLock;
 use wulan_types::{
-    BlockCertificate, BlockHeader, BlockReceipts, BlockResolutions, Committee, Digest,
+    BlockCertificate, BlockHeader, BlockProof, BlockReceipts, BlockResolutions, Committee, Digest,
     EntryPosition, Height, KeyHistory, PageScope, QueryAnswer, QueryKind, Receipt, ReplicaId,
     Signable, Signature, SignatureSet, Threshold,
 };
@@ -157,9 +157,7 @@ impl Verifier {
                 latest.verify_summary() && self.verify_current_certificate(&latest.certificate)
             }
             (QueryKind::BlockProof { height }, QueryAnswer::BlockProof(proof)) => {
-                proof.height == *height
-                    && proof.verify_path(&self.cluster_id)
-                    && self.verify_current_certificate(&proof.anchor.certificate)
+                self.verify_block_proof(proof, *height)
             }
             (QueryKind::Credit { payer_bank, reference }, QueryAnswer::Receipt(receipt)) => {
                 receipt.proof.entry.is_credit_with(*payer_bank, reference)
@@ -191,6 +189,12 @@ impl Verifier {
             }
             _ => false,
         }
+    }
+
+    pub(crate) fn verify_block_proof(&self, proof: &BlockProof, height: Height) -> bool {
+        proof.height == height
+            && proof.verify_path(&self.cluster_id)
+            && self.verify_current_certificate(&proof.anchor.certificate)
     }
 
     fn verify_signed<T: Signable>(&self, signed: &wulan_types::Signed<T>) -> bool {

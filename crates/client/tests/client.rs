@@ -106,7 +106,7 @@ async fn serve_terminals(
                 query => {
                     assert!(behaviour == Expire, "no request");
                     let digest = query.compute_digest(&keys.committee.cluster_id);
-                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::TooOld };
+                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized };
                     stream.write_all(&encode(&encode(&refusal))).await.unwrap();
                     continue;
                 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures_util::future::join_all;
 use servers::{create_client, start_partly_silent_servers};
-use wulan_client::{Client, ClientError, FeedContents, VerifiedPage};
+use wulan_client::{Client, ClientError, FeedContents, FeedOptions, VerifiedPage};
 use wulan_types::testing::{TestChain, create_transfer_entry};
 use wulan_types::*;
 
@@ -37,7 +37,7 @@ async fn list_errors(client: &Client) -> Vec<ClientError> {
         async { client.read_net_positions(Some(1)).await.err() },
         async { client.find_resolution(start).await.err() },
         async { client.find_credit(BankId(1), "RENT".parse().unwrap()).await.err() },
-        async { client.look_up(RequestId::new(PublicKey::default(), 1)).await.err() },
+        async { client.look_up(RequestId::new(PublicKey([1; 32]), 1)).await.err() },
     );
     let pruned = || ClientError::Refused(Refusal::TooOld);
     // Without an error, `fetch_stored_receipts` has taken the receipt for pruned.
@@ -46,7 +46,11 @@ async fn list_errors(client: &Client) -> Vec<ClientError> {
 
 #[tokio::test]
 async fn each_read_is_too_old_if_every_member_denies_it() {
-    let keys = servers::start_refusing_servers(|_, _| Err(Refusal::TooOld)).await;
+    let keys = servers::start_refusing_servers(|keyring, kind| match kind {
+        QueryKind::LatestSummary => Ok(servers::create_upgraded_summary(keyring, 9)),
+        _ => Err(Refusal::TooOld),
+    })
+    .await;
     for error in list_errors(&create_client(&keys, TIMEOUT)).await {
         assert!(matches!(error, ClientError::Refused(Refusal::TooOld)), "{error:?}");
     }
@@ -95,6 +99,23 @@ async fn a_status_needs_no_receipt_while_a_member_is_absent() {
     let client = create_client(&keys.await, TIMEOUT);
     let lookup = client.look_up_reference("RENT".parse().unwrap()).await.unwrap();
     assert_eq!((lookup.status, lookup.receipt), (status, None));
+}
+
+#[tokio::test]
+async fn a_block_without_a_proof_is_not_too_old() {
+    let keys = servers::start_refusing_servers(|keyring, kind| match kind {
+        QueryKind::LatestSummary => Ok(servers::create_upgraded_summary(keyring, 9)),
+        QueryKind::Feed { .. } if keyring.own_id == 2 => {
+            Ok(QueryAnswer::Page(Page { next: create_position(5), ..Page::default() }))
+        }
+        _ => Err(Refusal::TooOld),
+    });
+    let client = create_client(&keys.await, TIMEOUT);
+    for with_events in [false, true] {
+        let options = FeedOptions { with_events, ..FeedOptions::default() };
+        let result = client.stream_feed(FEED, options).receive_page().await.unwrap();
+        assert!(matches!(result, Err(ClientError::UnprovableBlock(1))), "{result:?}");
+    }
 }
 
 fn create_resolution(committee: &Committee) -> Entry {

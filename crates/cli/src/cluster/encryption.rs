@@ -8,6 +8,7 @@ use serde_json::json;
 use wulan_client::{RemittanceKeys, SecretKind};
 use wulan_types::{EncryptionKeys, Receipt};
 
+use crate::confirmation::ConfirmationArguments;
 use crate::files::{GenesisFile, write_json_file};
 use crate::output::{Exit, Printer};
 use crate::receipts::{read_proof_file, verify_receipt};
@@ -25,6 +26,8 @@ pub struct DiscloseArguments {
     output: Option<PathBuf>,
     #[command(flatten)]
     genesis: GenesisFile,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
 }
 
 /// Creates a bank's first reading key and tag key in `directory`.
@@ -55,16 +58,20 @@ pub fn run_disclose(arguments: DiscloseArguments, printer: Printer) -> Result<Ex
     };
     let keys = RemittanceKeys::read_files(Some(&arguments.reading_key), None, None)?;
     keys.decrypt_receipt(&arguments.genesis.read_genesis()?.compute_cluster_id(), &mut receipt);
-    let result = verify_receipt(&arguments.genesis, receipt, printer)?;
+    let result = verify_receipt(&arguments.genesis, &arguments.confirmation, receipt)?;
     if let Some(receipt) = &result.receipt {
         let remittance = receipt
             .remittance
             .as_ref()
             .context("the receipt has no remittance; `wulan lookup` fetches it")?;
+        let key_path = arguments.reading_key.display();
+        ensure!(
+            !keys.is_named_reader(remittance),
+            "the remittance is unreadable: it names a key in {key_path}, but the payer encrypted it wrongly"
+        );
         ensure!(
             !remittance.is_encrypted(),
-            "the remittance is unreadable: {} has no key that it names, or the payer encrypted it wrongly",
-            arguments.reading_key.display()
+            "the remittance is unreadable: {key_path} has no key that it names"
         );
         arguments.output.map(|path| write_json_file(&path, receipt)).transpose()?;
     }

@@ -8,6 +8,7 @@ use serde::Serialize;
 use wulan_client::{ClientError, Cluster};
 use wulan_types::{ClosedDay, Day, Height, QueryAnswer, QueryKind, Refusal};
 
+use crate::confirmation::ConfirmationArguments;
 use crate::files::{GenesisFile, write_json_file};
 use crate::history::statement::parse_day;
 use crate::output::{Exit, Printer, format_table, format_time};
@@ -36,6 +37,8 @@ pub struct VerifyPositionsArguments {
     path: PathBuf,
     #[command(flatten)]
     genesis: GenesisFile,
+    #[command(flatten)]
+    confirmation: ConfirmationArguments,
 }
 
 #[derive(Serialize)]
@@ -124,6 +127,8 @@ pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printe
         "the receipt of the close is not valid in this cluster; `wulan members` fetches new keys"
     } else if !closed.verify_positions() {
         "the day or the positions are not those of the receipt"
+    } else if let Some(result) = arguments.confirmation.find_doubt(&cluster, &closed.receipt)? {
+        return Ok(result.print_with_advice("", printer));
     } else {
         return Ok(print_closed_day(&closed, &cluster, printer));
     };

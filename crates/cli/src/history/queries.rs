@@ -1,9 +1,9 @@
 //! Reads of history: `lookup`, `statement` and `feed`.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use wulan_client::Lookup;
-use wulan_types::{BankId, PageScope, Reference, Rejection, RequestId};
+use wulan_types::{BankId, PageScope, PublicKey, Reference, Rejection, RequestId};
 
 use crate::history::feed::{PageArguments, print_pages};
 use crate::history::statement::{ExportArguments, export_statement, parse_scope};
@@ -48,6 +48,10 @@ pub struct FeedArguments {
 
 pub async fn run_lookup(arguments: LookupArguments, printer: Printer) -> Result<Exit> {
     let LookupArguments { request_id, reference, bank, submission } = arguments;
+    ensure!(
+        request_id.is_none_or(|id| id.terminal != PublicKey::default()),
+        "that id belongs to an event of the ledger, not to a request; `wulan feed --events --start POSITION` has its receipt"
+    );
     submission.check_receipt_path()?;
     let terminal = submission.terminal.create_terminal(bank)?;
     let result = match reference {

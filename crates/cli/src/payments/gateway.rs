@@ -76,7 +76,7 @@ pub fn run_gateway(arguments: GatewayArguments, printer: Printer) -> Result<Exit
     let options =
         TerminalOptions { client: terminal.client, cluster: terminal.cluster, bank, account_map };
     start_logging(if printer.is_json { LogFormat::Json } else { LogFormat::Text })?;
-    let result = tokio::runtime::Runtime::new()?.block_on(serve_hub(options, listener));
+    let result = crate::run_on(tokio::runtime::Runtime::new()?, serve_hub(options, listener));
     flush_log();
     result.map(|()| Exit::Success)
 }

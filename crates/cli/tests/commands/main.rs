@@ -22,6 +22,7 @@ mod process;
 mod recovery;
 mod references;
 mod remittances;
+mod retired_keys;
 mod scheme;
 mod setup;
 mod whole_day;

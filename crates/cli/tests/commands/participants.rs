@@ -126,6 +126,14 @@ fn an_observer_follows_the_ledger_and_serves_a_feed_without_the_members() {
     run_wulan(path, "audit --home node-9", 0);
 
     wait_for_status(path, "node-9", "the links are back", |status| status["is_ready"] == true);
+    let mut search = create_command(path, "find-payment --home node-9 --bank 0 --reference NONE");
+    let mut search = search.stdout(Stdio::null()).spawn().unwrap();
+    // It needs a later block, and an idle cluster has few.
+    wait_until("the search has ended", || {
+        run_wulan(path, "balance 0-1", 0);
+        search.try_wait().unwrap().is_some()
+    });
+    assert_eq!(search.wait().unwrap().code(), Some(3));
     submit_proposal(path, "remove-node --node 9", 0..3, 0);
     wait_for_status(path, "node-9", "the links are closed", |status| {
         status["problem"] == "unconnected"

@@ -170,6 +170,8 @@ impl RemittanceKeys {
 
     /// Lists them with the latest first.
     pub(super) fn list_tag_keys(&self) -> Vec<TagKey> {
+        // This reads the file again, since another terminal may already have paid under a new key.
+        self.tag_keys.find_key(|_| false);
         self.tag_keys.keys.load().iter().rev().map(|(_, key)| **key).collect()
     }
 
@@ -224,14 +226,23 @@ impl RemittanceKeys {
             .ok_or(EncryptionError::ReservedPrefix)
     }
 
+    /// Returns whether the envelope in `remittance` names one of these reading keys. If it then does
+    /// not decrypt, its payer is at fault.
+    pub fn is_named_reader(&self, remittance: &Remittance) -> bool {
+        Envelope::parse_bytes(&remittance.0).is_some_and(|own| self.find_reader(&own).is_some())
+    }
+
+    fn find_reader(&self, envelope: &Envelope) -> Option<Arc<ReadingPair>> {
+        self.reading_keys
+            .find_key(|pair| envelope.list_readers().any(|(key, _)| key == pair.public_key))
+    }
+
     fn find_seed(&self, scope: SeedScope, envelope: &Envelope) -> Option<Secret> {
         let digest = hash_value("seed", &(scope, envelope.header));
         if let Some(&seed) = self.known_seeds.read().get(&digest) {
             return seed;
         }
-        let is_reader =
-            |pair: &ReadingPair| envelope.list_readers().any(|(key, _)| key == pair.public_key);
-        let seed = open_seed(scope, envelope, &*self.reading_keys.find_key(is_reader)?);
+        let seed = open_seed(scope, envelope, &*self.find_reader(envelope)?);
         self.store_seed(digest, seed);
         seed
     }

@@ -194,6 +194,21 @@ impl Client {
         Some((replace_details(operation.clone(), tag, &text.0, false), text.0))
     }
 
+    /// Returns whether two operations differ only in the encryption of their remittance and their tag.
+    pub(crate) fn is_reencryption(&self, first: &Operation, second: &Operation) -> bool {
+        let list_tags = |operation: &Operation| {
+            let transfer = operation.get_details()?;
+            let tag = transfer.terms.content_tag.unwrap_or(create_remittance_tag(transfer));
+            let scope = TagScope::from_transfer(self.0.cluster.get_id(), transfer);
+            Some([self.list_plain_tags(scope, tag), vec![tag]].concat())
+        };
+        let remove_details = |own: &Operation| replace_details(own.clone(), None, &[], false);
+        list_tags(first).zip(list_tags(second)).is_some_and(|(first_tags, second_tags)| {
+            remove_details(first) == remove_details(second)
+                && first_tags.iter().any(|tag| second_tags.contains(tag))
+        })
+    }
+
     /// Encrypts a referenced payment with the current keys. It keeps the id, so at most one of the two
     /// executes. Without a reference, the other one's conflict would read as "never executed".
     fn reencrypt_request(&self, request: &Request) -> Option<Request> {

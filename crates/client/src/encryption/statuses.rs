@@ -53,7 +53,7 @@ impl Client {
     }
 
     /// Lists the plain tags of which `tag` may be the encryption, or else `tag` itself.
-    fn list_plain_tags(&self, scope: TagScope, tag: ContentTag) -> Vec<ContentTag> {
+    pub(super) fn list_plain_tags(&self, scope: TagScope, tag: ContentTag) -> Vec<ContentTag> {
         if !tag.rule.is_keyed() {
             return vec![tag];
         }

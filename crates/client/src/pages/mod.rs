@@ -45,6 +45,8 @@ pub struct VerifiedPage {
     pub remittances: Vec<Option<Remittance>>,
     /// The resolutions whose remittances were pruned with their reservations, in ascending order.
     pub pruned_positions: Vec<EntryPosition>,
+    /// The rows whose remittances name a reading key of this client but do not decrypt, in ascending order.
+    pub invalid_envelope_positions: Vec<EntryPosition>,
     pub receipts: Vec<Receipt>,
 }
 
@@ -162,13 +164,27 @@ impl Client {
             remittances[index] = receipt.as_ref().and_then(|own| own.remittance.clone());
         }
         remittances.truncate(page.rows.len());
+        let mut invalid_envelope_positions = Vec::new();
         for (row, remittance) in page.rows.iter().zip(&mut remittances) {
-            if let (Some(remittance), FeedContents::Remittances) = (remittance, request.contents) {
-                self.decrypt_remittance(&row.entry, remittance);
+            let is_decrypted = request.contents != FeedContents::ProvableRemittances;
+            if let Some(remittance) =
+                remittance.as_mut().filter(|own| is_decrypted && own.is_encrypted())
+            {
+                let is_invalid = self.decrypt_remittance(&row.entry, remittance).is_none()
+                    && self.get_remittance_keys().is_named_reader(remittance)
+                    // The key file may have gained the key since the first attempt.
+                    && self.decrypt_remittance(&row.entry, remittance).is_none();
+                invalid_envelope_positions.extend(is_invalid.then_some(row.position));
             }
         }
         let receipts = receipts.into_iter().flatten().filter(|_| needs_receipts).collect();
-        Ok(VerifiedPage { page, remittances, pruned_positions, receipts })
+        Ok(VerifiedPage {
+            page,
+            remittances,
+            pruned_positions,
+            invalid_envelope_positions,
+            receipts,
+        })
     }
 
     /// Like [`Self::read_page`], but any one archive may supply pruned blocks for which no proof
@@ -272,9 +288,10 @@ impl Client {
                     truncate_page(&mut page, EntryPosition { height, index: 0 });
                     return Ok(VerifiedPage::new(page));
                 }
-                Err(error) if request.with_events => return Err(error),
-                // Lost blocks can break the path from a retired committee's header to a current one.
-                Ok(None) | Err(ClientError::Refused(Refusal::TooOld)) => {}
+                Ok(None) => {}
+                Err(ClientError::Refused(Refusal::TooOld)) => {
+                    return self.read_unproven_page(request).await.map(VerifiedPage::new);
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -290,6 +307,20 @@ impl Client {
             }
             (result, _) => result.map(VerifiedPage::new),
         }
+    }
+
+    /// Reads a page that every member refuses to prove. Lost blocks can break the path from a retired
+    /// committee's header to a current one.
+    async fn read_unproven_page(&self, request: PageRequest) -> Result<Page, ClientError> {
+        if !request.with_events {
+            match self.read_agreed_page(request).await {
+                Err(ClientError::Refused(Refusal::TooOld)) => {}
+                result => return result,
+            }
+        }
+        let start = request.query.get_start();
+        self.read_unconfirmed_page(request.scope, start, 1).await?;
+        Err(ClientError::UnprovableBlock(start.height))
     }
 
     /// Returns the block that a complete page of `request` must cover.

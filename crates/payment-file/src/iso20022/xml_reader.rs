@@ -249,7 +249,8 @@ impl<R: Read + Seek> MessageReader<R> {
         };
         let definition = namespace.strip_prefix(NAMESPACE_PREFIX).unwrap_or_default();
         // The schemas allow any content in supplementary data.
-        let is_supplementary = self.field_offset.is_some() && self.path.contains("/SplmtryData/");
+        let is_supplementary = self.field_offset.is_some()
+            && self.path[self.path_lengths[self.record_depth - 1]..].contains("/SplmtryData/");
         ensure!(
             self.document_depth.is_none() || definition == self.definition || is_supplementary,
             "{name} has the namespace {namespace:?}, expected that of Document"

@@ -127,7 +127,7 @@ pub enum ProposeCommand {
         /// Have no regulator
         #[arg(long, conflicts_with = "public_key")]
         remove: bool,
-        /// Refuse the previous setting at once, and not after an hour
+        /// With --remove: refuse the previous key at once, and not after an hour. A new key always does
         #[arg(long)]
         revoke: bool,
         #[command(flatten)]

@@ -71,7 +71,11 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
             (ConsortiumAction::RequireEncryption, None, proposal)
         }
         ProposeCommand::RegulatorKey { public_key, revoke, proposal, .. } => (
-            ConsortiumAction::SetRegulator { key: public_key, revokes_previous: revoke },
+            // A new regulator could not read what is encrypted under the previous setting.
+            ConsortiumAction::SetRegulator {
+                key: public_key,
+                revokes_previous: revoke || public_key.is_some(),
+            },
             None,
             proposal,
         ),

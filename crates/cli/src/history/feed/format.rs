@@ -30,6 +30,8 @@ struct PrintedRow<'a> {
     has_pruned_remittance: bool,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     is_unreadable: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    has_invalid_envelope: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     receipt: Option<&'a Receipt>,
 }
@@ -55,6 +57,9 @@ impl<'a> PrintedRow<'a> {
             has_invalid_remittance,
             has_pruned_remittance,
             is_unreadable,
+            has_invalid_envelope: (printed.invalid_envelope_positions)
+                .binary_search(&row.position)
+                .is_ok(),
             receipt,
         }
     }
@@ -74,6 +79,7 @@ impl<'a> PrintedRow<'a> {
         match self.has_invalid_remittance {
             true => "invalid_remittance".into(),
             false if self.has_pruned_remittance => "pruned".into(),
+            false if self.has_invalid_envelope => "invalid_envelope".into(),
             false if self.is_unreadable => "unreadable".into(),
             false => remittance.map(describe_remittance).unwrap_or_default(),
         }

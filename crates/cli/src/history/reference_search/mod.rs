@@ -19,7 +19,7 @@ use wulan_payment_file::iso20022::is_uetr;
 use wulan_types::{BankId, Height, MAX_BANK_COUNT, Micros, Receipt, Reference};
 
 use self::period::{
-    fetch_certified_height, fetch_latest_height, find_verified_heights, open_current_history,
+    fetch_latest_height, fetch_replica_status, find_verified_heights, open_current_history,
 };
 use self::search::{Findings, Search};
 use crate::files::write_json_file;
@@ -118,19 +118,19 @@ impl SearchRequest<'_> {
         Ok(IndexSearch { history, heights, end_height, findings })
     }
 
-    /// Searches again while the running replica of `own_home` may lack a settlement.
-    fn search_latest_indexes(&self, own_home: Option<&Home>) -> Result<IndexSearch> {
+    /// Searches again while the running replica of `home` may lack a settlement.
+    fn search_latest_indexes(&self, home: Option<&Home>) -> Result<IndexSearch> {
         let started_at = Instant::now();
         let fetch_height = || {
-            let status = own_home.map(fetch_certified_height).transpose()?.flatten();
-            anyhow::Ok(status.map(|(height, _)| height))
+            let status = home.map(fetch_replica_status).transpose()?.flatten();
+            anyhow::Ok(status.map(|own| own.certified_height))
         };
         let is_final = |search: &IndexSearch| {
             search.has_end() || !search.findings.list_settlements(self.bank).is_empty()
         };
         let height = fetch_height()?;
         let search = self.search_indexes(height.unwrap_or(0), false)?;
-        let Some(home) = own_home.filter(|_| height.is_some() && !is_final(&search)) else {
+        let Some(home) = home.filter(|_| height.is_some() && !is_final(&search)) else {
             return Ok(search);
         };
         if let Some(delay) = REPORT_DELAY.checked_sub(started_at.elapsed()) {
@@ -155,7 +155,7 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     let request =
         SearchRequest { source: &source, bank, references, times: start..=end, until_height };
     let IndexSearch { history, heights, end_height, mut findings } =
-        request.search_latest_indexes(own_home.as_ref())?;
+        request.search_latest_indexes(source.open_home().as_ref())?;
     let (first_height, last_height) = heights.clone().into_inner();
     let search = Search { history: &history, bank, references, heights };
     let has_own_indexes = own_home.is_some() && !history.is_archive_copy;

@@ -7,8 +7,9 @@ use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use wulan_node::{Home, fetch_status};
-use wulan_types::{Height, Micros};
+use wulan_node::{Home, fetch_status, get_unix_time};
+use wulan_replica::ReplicaStatus;
+use wulan_types::{Height, Micros, SECOND};
 
 use crate::history::stored_history::{SourceArguments, StoredHistory};
 
@@ -21,28 +22,39 @@ const MAX_STATUS_LAG: Duration = Duration::from_secs(6);
 /// How long a replica that is not current is asked again.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 const STATUS_DELAY: Duration = Duration::from_millis(100);
+/// By how much ledger time can be ahead of this machine's clock.
+const MAX_TIME_LEAD: Micros = 3 * SECOND;
+/// The lanes of an idle cluster seal a batch every 30 s.
+const IDLE_BLOCK_TIMEOUT: Duration = Duration::from_secs(70);
 
-/// Returns the certified height of the replica of `home` and whether that is current, if it runs.
-pub fn fetch_certified_height(home: &Home) -> Result<Option<(Height, bool)>> {
+/// Returns the status of the replica of `home`, if it runs.
+pub fn fetch_replica_status(home: &Home) -> Result<Option<ReplicaStatus>> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let status = runtime.block_on(fetch_status(home.config.operator_listen_address)).ok();
     let cluster_id = home.key_history.get_committee().cluster_id;
     let status = status.filter(|own| own.cluster_id == cluster_id);
-    Ok(status.map(|status| (status.replica.certified_height, status.replica.is_current)))
+    Ok(status.map(|status| status.replica).filter(|replica| replica.node_id == home.node_id))
 }
 
 /// Returns a height that covers every receipt from before `started_at`, if the replica of `home` runs
-/// and is current.
+/// and is current. An observer cannot tell that, so it needs a block with a later ledger time.
 pub fn fetch_latest_height(home: &Home, started_at: Instant) -> Result<Option<Height>> {
+    let min_time = get_unix_time() + MAX_TIME_LEAD;
     std::thread::sleep(MAX_STATUS_LAG.saturating_sub(started_at.elapsed()));
-    let deadline = Instant::now() + STATUS_TIMEOUT;
-    loop {
-        match fetch_certified_height(home)? {
-            Some((height, true)) => return Ok(Some(height)),
-            Some(_) if Instant::now() < deadline => std::thread::sleep(STATUS_DELAY),
-            _ => return Ok(None),
+    let waiting_since = Instant::now();
+    while let Some(status) = fetch_replica_status(home)? {
+        let is_observer = status.replica_id.is_none();
+        if status.is_current || (is_observer && status.ledger_time > min_time) {
+            return Ok(Some(status.certified_height));
         }
+        let awaits_block = is_observer && status.is_ready;
+        if waiting_since.elapsed() > if awaits_block { IDLE_BLOCK_TIMEOUT } else { STATUS_TIMEOUT }
+        {
+            break;
+        }
+        std::thread::sleep(STATUS_DELAY);
     }
+    Ok(None)
 }
 
 /// Opens the history once it has block `min_height`, or after [`WRITE_TIMEOUT`].

@@ -52,6 +52,8 @@ pub struct ExportArguments {
 
 impl ExportArguments {
     pub fn get_period(&self) -> Result<Option<Period>> {
+        // clap waives a requirement that conflicts with another argument, such as --all.
+        ensure!(self.before.is_none() || self.from.is_some(), "--before needs --from");
         let Some(from) = self.from else { return Ok(self.day.map(Period::Day)) };
         // Whole milliseconds are printed, so `--before` can name the same period again.
         let until = self.before.unwrap_or_else(|| get_unix_time().next_multiple_of(1_000));

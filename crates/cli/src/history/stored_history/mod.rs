@@ -38,9 +38,14 @@ impl SourceArguments {
         StoredHistory::open(&self.home.home_directory, self.archive.as_deref())
     }
 
+    /// Returns the home if it has the keys of a node.
+    pub fn open_home(&self) -> Option<Home> {
+        Home::open(&self.home.home_directory).ok()
+    }
+
     /// Returns the home if it has a member's current key, and so is no copy from another party.
     pub fn open_own_home(&self) -> Option<Home> {
-        Home::open(&self.home.home_directory).ok().filter(has_current_key)
+        self.open_home().filter(has_current_key)
     }
 }
 
