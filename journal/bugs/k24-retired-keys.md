@@ -1,10 +1,15 @@
-# K24: retired keys forge old receipts (open)
+# K24: A receipt that retired keys forged verified as `settled`
 
-- **Found by** the project's own review.
-- **Symptom.** f + 1 keys of one committee can sign a receipt that is dated before their retirement. They also count for a replica without the proof of the change.
-- **Cause.** A signature does not show when it was made.
-- **Why it is open.** Receipts that users have stored must keep verifying offline, from the genesis and the changes alone. A forged one has exactly the bytes
-  that a real one would have in another history, and a change commits to its ancestors only through the whole chain of headers, which the verifier lacks. So it accepts both
-  or neither. Forward-secure keys would protect only receipts in a new format, and only from keys that were stolen after their period. A verifier without
-  the proof has the same inputs as one from before the change, for which those keys are valid.
-- **Tests.** `retired_keys_forge_no_receipt_from_before_their_retirement` is expected to fail.
+**Found by.** The project's own review. A model that had not written the code reproduced it.
+
+**Symptom.** One retired key and one faulty member signed a transfer that never ran. `verify-receipt` exited with 0, with only a note on standard error.
+
+**Cause.** A signature does not show when it was made, so the forgery has exactly the bytes that a real receipt would have in another history. From the genesis and the changes alone, a verifier accepts both or neither. Forward-secure keys would protect only receipts in a new format, and only from keys that were stolen after their period.
+
+**Fix.** A receipt without f + 1 current signers is `unknown` with `has_retired_signers`, until a block proof or, where none exists, f + 1 current members confirm its header. That holds for `verify-receipt`, `verify-positions`, `disclose-remittance`, Python's `verify_receipt` and `verify_closed_day`, and lookups by id. The commands ask the members if they have a key, and can save the proof for offline use.
+
+Statements of retired keys still verify, and the ledger still accepts such a receipt as the original of a return. A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
+
+**Cost.** Real receipts need the same confirmation once one of their f + 1 signers has replaced its keys. One whose block no member or archive has can never be confirmed.
+
+**Test.** `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation` and `test_python_needs_a_block_proof_for_a_receipt_of_retired_keys`.
