@@ -63,6 +63,18 @@ class Hub:
         return next(own for own in events if text in ElementTree.tostring(own, "unicode"))
 
 
+def read_final_statuses(hub, message):
+    """Deliver `message` again while a search lags."""
+    statuses = []
+
+    def deliver_message():
+        statuses[:] = hub.read_statuses(message)
+        return not {"PDNG NOOR", "PDNG NARR"} & set(statuses)
+
+    wait_until(deliver_message)
+    return statuses
+
+
 def format_followup(definition: str, number: int, elements: str = "", payer: int | None = None):
     """Return a pacs.028, pacs.002, camt.056 or camt.029 about the payment `number`."""
     original = f"<OrgnlUETR>{create_uetr(number)}</OrgnlUETR>{elements}"

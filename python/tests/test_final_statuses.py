@@ -4,11 +4,12 @@ import concurrent.futures
 import datetime
 import re
 import shutil
+import subprocess
 import time
 import unicodedata
 
 import pytest
-from hub import Hub, format_followup, run_gateway, run_hub_cluster
+from hub import Hub, format_followup, read_final_statuses, run_gateway, run_hub_cluster
 from iso_messages import (
     BICS,
     create_uetr,
@@ -19,14 +20,17 @@ from iso_messages import (
 )
 from local_cluster import wait_until
 
-INSTANT_LIFETIME_S = 5
+INSTANT_LIFETIME_S = 8
 DECLINE = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AC04</Cd></Rsn></StsRsnInf>"
+INSTRUMENT = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
 DATE_PATTERN = "<IntrBkSttlmDt>.*?</IntrBkSttlmDt>"
 
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory):
-    with run_hub_cluster(tmp_path_factory.mktemp("cluster"), INSTANT_LIFETIME_S) as cluster:
+    # Later rules retain expired records, which would spare the searches of the history.
+    directory = tmp_path_factory.mktemp("cluster")
+    with run_hub_cluster(directory, INSTANT_LIFETIME_S, rules_version=5) as cluster:
         yield cluster
 
 
@@ -37,8 +41,7 @@ def hubs(network):
 
 def format_instant_payment(number, day_offset=0):
     now = datetime.datetime.now(datetime.UTC)
-    elements = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
-    elements += f"<AccptncDtTm>{now.isoformat()}</AccptncDtTm>"
+    elements = f"{INSTRUMENT}<AccptncDtTm>{now.isoformat()}</AccptncDtTm>"
     text = format_pacs_008((number, "1")).replace("<ChrgBr>", elements + "<ChrgBr>")
     return replace_date(text, day_offset)
 
@@ -93,8 +96,7 @@ def test_a_return_whose_credit_is_not_found_can_settle_later(hubs):
     message = format_pacs_004("R40", 40, "1")
     assert hubs[1].read_statuses(message) == ["PDNG NOOR"]
     assert hubs[0].read_statuses(format_pacs_008((40, "1"))) == ["ACSC"]
-    wait_until(lambda: hubs[1].read_statuses(message) != ["PDNG NOOR"])
-    assert hubs[1].read_statuses(message) == ["ACSC"]
+    assert read_final_statuses(hubs[1], message) == ["ACSC"]
 
 
 def test_a_recall_with_an_unknown_original_or_agent_stays_pending(hubs):
@@ -117,6 +119,43 @@ def test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected(network, h
     assert hubs[0].read_statuses(format_payment_with_id("INV  18")) == ["RJCT FF01"]
     assert hubs[0].read_statuses(format_payment_with_id("INV 18"))[0].startswith("RJCT")
     assert network.read_credit("1-5") == credit + 100
+
+
+def test_a_file_pays_no_other_spelling_of_an_id(network, hubs, tmp_path):
+    credit, path = network.read_credit("1-5"), tmp_path / "message.xml"
+    path.write_text(format_payment_with_id("INV  19"))
+    assert "single spaces" in network.run_command("transfer", "--file", path, exit_code=1)["error"]
+    assert hubs[0].read_statuses(format_payment_with_id("INV 19")) == ["ACSC"]
+    command = network.create_command("transfer", "--file", path)
+    wait_until(lambda: subprocess.run(command, check=False).returncode == 0)
+    assert network.read_credit("1-5") == credit + 100
+
+
+def test_the_rejection_of_an_instant_return_outlasts_the_instant_lifetime(network, hubs, tmp_path):
+    assert hubs[0].read_statuses(format_pacs_008((55, "1"))) == ["ACSC"]
+    now = datetime.datetime.now(datetime.UTC).isoformat()
+    elements = f"{INSTRUMENT}<AddtlDtTm><AccptncDtTm>{now}</AccptncDtTm></AddtlDtTm></TxInf>"
+    message = format_pacs_004("R55", 55, "1").replace("</TxInf>", elements)
+    message = re.sub(DATE_PATTERN, "", message).replace(BICS[0], "FFFFDEFF")
+    assert hubs[1].read_statuses(message) == ["RJCT RC01"]
+    network.submit_proposal(tmp_path, "agents", "--set", "FFFFDEFF=0-8")
+    time.sleep(INSTANT_LIFETIME_S + 2)
+    assert read_final_statuses(hubs[1], message) == ["RJCT RC01"]
+
+
+def test_an_enquiry_has_the_reason_of_a_decline_whose_record_has_expired(network, hubs):
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        # On a slow machine a reservation can miss its lifetime.
+        for number in range(90, 100):
+            message = format_instant_payment(number, -1).replace(BICS[1], BICS[2])
+            statuses = executor.submit(hubs[0].read_statuses, message)
+            while not statuses.done():
+                hubs[2].post_message(format_followup("pacs.002.001.10", number, DECLINE, 0))
+            if statuses.result() + hubs[0].read_statuses(message) == ["RJCT AC04"] * 2:
+                break
+    time.sleep(INSTANT_LIFETIME_S + 2)
+    network.read_credit("0-1")
+    assert hubs[0].read_statuses(format_followup("pacs.028.001.03", number)) == ["RJCT AC04"]
 
 
 def test_a_rerun_keeps_the_reason_of_a_decline(network, hubs, tmp_path):

@@ -5,7 +5,7 @@ import re
 import time
 
 import pytest
-from hub import Hub, format_followup, run_gateway, run_hub_cluster
+from hub import Hub, format_followup, read_final_statuses, run_gateway, run_hub_cluster
 from iso_messages import (
     create_uetr,
     format_agent,
@@ -13,7 +13,6 @@ from iso_messages import (
     format_pacs_008,
     read_fields,
 )
-from local_cluster import wait_until
 
 ENQUIRY, ANSWER = "pacs.028.001.03", "pacs.002.001.10"
 RECALL, RECALL_ANSWER = "camt.056.001.08", "camt.029.001.09"
@@ -70,24 +69,13 @@ def format_payment(number, transaction_id=None, has_uetr=True, payer=0, payee=1)
 
 
 def settle_payment(hubs, number, transaction_id=None, has_uetr=True, payer=0, payee=1):
-    """Return the position, once the payee's searches find the payment."""
+    """Return the position, once both banks' searches find the payment."""
     message = format_payment(number, transaction_id, has_uetr, payer, payee)
     position = hubs[payer].post_message(message)[0].findtext("{*}ClrSysRef")
     ids = format_ids(number=number) if has_uetr else format_ids(transaction=transaction_id)
-    assert read_final_statuses(hubs[payee], format_about(ENQUIRY, ids, payer=payer)) == ["ACSC"]
+    for hub in (hubs[payer], hubs[payee]):
+        assert read_final_statuses(hub, format_about(ENQUIRY, ids, payer=payer)) == ["ACSC"]
     return position
-
-
-def read_final_statuses(hub, message):
-    """Deliver `message` again while a search lags."""
-    statuses = []
-
-    def deliver_message():
-        statuses[:] = hub.read_statuses(message)
-        return not {"PDNG NOOR", "PDNG NARR"} & set(statuses)
-
-    wait_until(deliver_message)
-    return statuses
 
 
 def list_events(hubs, bank, event_type, text, marker_number):
@@ -111,9 +99,9 @@ def test_every_follow_up_takes_a_position_beside_its_transaction_id(hubs):
         (1, ENQUIRY, "ACSC"),
         (0, RECALL, "ACTC"),
         (1, RECALL_ANSWER, "ACTC"),
-        (2, ENQUIRY, "PDNG NOOR"),
     ]:
         assert hubs[bank].read_statuses(format_about(definition, ids)) == [expected]
+    assert hubs[2].read_statuses(format_about(ENQUIRY, ids)) == ["PDNG NOOR"]
 
 
 def test_an_id_that_contradicts_the_original_stops_a_return(network, hubs, tmp_path):
@@ -234,7 +222,8 @@ def test_a_return_that_an_earlier_release_paid_under_its_placeholder_stops(netwo
     options = ["--original", position, "--reason", "AC04", "--amount", 100]
     key_path = network.directory / "bank-1/terminal.key"
     network.run_command("return", *options, "--reference", "NOTPROVIDED", key_path=key_path)
-    time.sleep(1)
+    # No query shows that every replica has the record.
+    time.sleep(5)
     for amount, expected in [("1", "PDNG NARR"), ("2", "ACSC")]:
         message = format_returns(
             format_return(format_ids(position=position), amount, "NOTPROVIDED")
@@ -281,7 +270,7 @@ def test_returns_to_two_banks_do_not_collide(network, hubs, tmp_path, is_file):
 def test_a_recall_is_delivered_once_however_it_names_its_original(hubs):
     position = settle_payment(hubs, 130)
     for ids in [format_ids(number=130), format_ids(number=130, position=position)] * 2:
-        assert hubs[0].read_statuses(format_about(RECALL, ids, number=130)) == ["ACTC"]
+        assert read_final_statuses(hubs[0], format_about(RECALL, ids, number=130)) == ["ACTC"]
     changed = format_followup(RECALL, 130, "<CxlRsnInf><Rsn><Cd>FRAD</Cd></Rsn></CxlRsnInf>")
     assert hubs[0].read_statuses(changed) == ["PDNG AM05"]
     assert len(list_events(hubs, 1, "recall", create_uetr(130), 131)) == 1
@@ -292,7 +281,7 @@ def test_answers_to_the_recalls_of_two_banks_do_not_collide(hubs):
         settle_payment(hubs, 140, "1002", has_uetr=False, payer=payer)
     for payer in (0, 2, 0, 2):
         answer = format_about(RECALL_ANSWER, format_ids(transaction="1002"), payer=payer)
-        assert hubs[1].read_statuses(answer) == ["ACTC"]
+        assert read_final_statuses(hubs[1], answer) == ["ACTC"]
         assert hubs[payer].find_event("recall-answer", "1002").get("from") == "1-5"
 
 
@@ -304,8 +293,8 @@ def test_a_recall_in_another_banks_name_is_not_delivered(hubs):
 
 def test_a_delivered_recall_stays_delivered_under_a_new_tag_key(network, hubs):
     settle_payment(hubs, 160, payer=2)
-    assert hubs[2].read_statuses(format_followup(RECALL, 160)) == ["ACTC"]
+    assert read_final_statuses(hubs[2], format_followup(RECALL, 160)) == ["ACTC"]
     network.run_command("keygen", "--tag-key", network.directory / "bank-2/tag.key")
     network.run_command("admin", "publish-keys", key_path=network.directory / "bank-2/admin.key")
     with run_gateway(network, bank=2) as url:
-        assert Hub(url).read_statuses(format_followup(RECALL, 160)) == ["ACTC"]
+        assert read_final_statuses(Hub(url), format_followup(RECALL, 160)) == ["ACTC"]

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 use std::fmt::Write;
 
 use wulan_payment_file::iso20022::{NAMESPACE_PREFIX, append_escaped, is_uetr};
-use wulan_types::{AccountId, AgentId, Reference, Remittance, StatementRow};
+use wulan_types::{
+    AccountId, AgentId, Recall, RecallKind, Reference, ReferencedTransfer, Remittance, StatementRow,
+};
 
 use super::time::convert_time;
 use crate::terminal::Settings;
@@ -53,7 +55,49 @@ fn format_reference(reference: Option<&Reference>, id_name: &str, uetr_name: &st
     }
 }
 
-/// Appends a pacs.008 or a pacs.004 with the ledger's values, and nothing for a recall.
+/// Appends a camt.056 or a camt.029. The ledger knows no original, so only `text` can name it.
+fn append_recall(
+    output: &mut String,
+    row: &StatementRow,
+    recall: &Recall,
+    text: &str,
+    settings: &Settings,
+) {
+    let (ReferencedTransfer { from, to, amount, reference, .. }, currency) =
+        (&recall.details, settings.rules.currency);
+    let assignment = format!(
+        "<Assgnmt><Id>{}</Id><Assgnr>{}</Assgnr><Assgne>{}</Assgne><CreDtTm>{:.6}</CreDtTm></Assgnmt>",
+        row.position,
+        format_agent("Agt", *from, settings),
+        format_agent("Agt", *to, settings),
+        convert_time(row.ledger_time)
+    );
+    let amount = match amount {
+        0 => String::new(),
+        _ => format!(
+            "<OrgnlIntrBkSttlmAmt Ccy=\"{}\">{}</OrgnlIntrBkSttlmAmt>",
+            currency.get_code(),
+            currency.format_amount(*amount)
+        ),
+    };
+    let reason = format!("<Rsn><Cd>NARR</Cd></Rsn>{}", format_lines("AddtlInf", text, 105));
+    _ = match recall.kind {
+        RecallKind::Request => write!(
+            output,
+            "<Document xmlns=\"{NAMESPACE_PREFIX}camt.056.001.08\"><FIToFIPmtCxlReq>{assignment}<Undrlyg><TxInf>{}{amount}\
+            <CxlRsnInf>{reason}</CxlRsnInf></TxInf></Undrlyg></FIToFIPmtCxlReq></Document>",
+            format_reference(Some(reference), "CxlId", ""),
+        ),
+        RecallKind::Answer => write!(
+            output,
+            "<Document xmlns=\"{NAMESPACE_PREFIX}camt.029.001.09\"><RsltnOfInvstgtn>{assignment}<Sts><Conf>RJCR</Conf></Sts><CxlDtls><TxInfAndSts>{}\
+            <CxlStsRsnInf>{reason}</CxlStsRsnInf>{amount}</TxInfAndSts></CxlDtls></RsltnOfInvstgtn></Document>",
+            format_reference(Some(reference), "CxlStsId", ""),
+        ),
+    };
+}
+
+/// Appends a pacs.008, a pacs.004, a camt.056 or a camt.029 with the ledger's values.
 pub(super) fn append_substitute(
     output: &mut String,
     row: &StatementRow,
@@ -62,14 +106,15 @@ pub(super) fn append_substitute(
 ) {
     let (StatementRow { position, ledger_time, entry }, currency) = (row, settings.rules.currency);
     let operation = &entry.operation;
-    let Some((from, to, amount)) =
-        operation.get_endpoints().filter(|_| operation.get_recall().is_none())
-    else {
+    let Some((from, to, amount)) = operation.get_endpoints() else {
         return;
     };
     let text = remittance.map_or(Cow::from(""), |own| {
         own.get_text().map_or_else(|| format!("hex:{}", hex::encode(&own.0)).into(), Cow::from)
     });
+    if let Some(recall) = operation.get_recall() {
+        return append_recall(output, row, recall, &text, settings);
+    }
     let header = format!(
         "<GrpHdr><MsgId>{position}</MsgId><CreDtTm>{:.6}</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>",
         convert_time(*ledger_time)

@@ -67,3 +67,18 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         receiver.await.unwrap_or(Err(ClientError::Timeout))
     }
 }
+
+#[tokio::test]
+async fn a_batch_has_the_inputs_that_still_wait() -> Result<(), ClientError> {
+    use futures_util::FutureExt;
+
+    let batcher = Batcher::new(100, 1, |inputs: Vec<u32>| async move {
+        Ok(inputs.iter().map(|&input| (input, inputs.len())).collect())
+    });
+    assert!(batcher.submit_input(999).now_or_never().is_none());
+    let calls = (0..250).map(|input| batcher.submit_input(input));
+    let expected = (0..250).map(|input| (input, if input < 200 { 100 } else { 50 }));
+    let calls = tokio::task::unconstrained(futures_util::future::try_join_all(calls));
+    assert_eq!(calls.await?, Vec::from_iter(expected));
+    Ok(())
+}

@@ -1,21 +1,34 @@
 //! pacs.008, pacs.009 and pacs.004.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
-    InvalidTransaction, ReturnInstruction, StatusCode, TransactionStatus,
+    InvalidTransaction, MessageKind, ReturnInstruction, StatusCode, TransactionStatus,
 };
-use wulan_payment_file::{Code, Row, RowResult, RowStatus, find_recorded_result, pay_transaction};
-use wulan_types::Rejection;
+use wulan_payment_file::{
+    Code, Ledger, Row, RowResult, RowStatus, find_recorded_result, pay_transaction,
+};
+use wulan_types::{PaymentStatus, Rejection};
 
 use super::originals::{Miss, PaymentKind};
 use super::run::Attempt;
 use super::{MessageRun, create_pending_status};
 
 impl MessageRun {
+    async fn submit_row(&self, row: &Row) -> Result<RowResult> {
+        if self.times.is_some_and(|times| times.may_have_unrecorded_verdict(row)) {
+            let statuses = self.ledger.read_statuses([row.create_subject()].into_iter(), 0).await?;
+            ensure!(
+                statuses != [PaymentStatus::Unused],
+                "release 0.3.0 may have answered this transaction without a record; if it never got an answer, give it a current CreDtTm with an offset"
+            );
+        }
+        Ok(pay_transaction(&self.ledger, row).await?)
+    }
+
     pub(super) async fn pay_row(&self, row: &Row) -> Result<TransactionStatus> {
-        Ok(TransactionStatus::from_result(&pay_transaction(&self.ledger, row).await?))
+        Ok(TransactionStatus::from_result(&self.submit_row(row).await?))
     }
 
     async fn find_recorded_result(&self, rows: &[Row]) -> Result<Option<RowResult>> {
@@ -28,15 +41,16 @@ impl MessageRun {
         &self,
         InvalidTransaction { fault, rows, needs_record }: InvalidTransaction,
     ) -> Result<TransactionStatus> {
-        // A request shows the record of its own reference only.
-        if rows.len() > usize::from(needs_record)
+        // A request shows the record of its own reference only, and a return's may have just expired.
+        if !rows.is_empty()
+            && (!needs_record || rows.len() > 1 || self.kind == MessageKind::Return)
             && let Some(result) = self.find_recorded_result(&rows).await?
-            && (result.status != RowStatus::Rejected || result.is_conflict())
+            && (result.status != RowStatus::Rejected || (result.is_conflict() && !needs_record))
         {
             return Ok(TransactionStatus::from_result(&result));
         }
         for row in rows.iter().filter(|_| needs_record) {
-            let result = pay_transaction(&self.ledger, row).await?;
+            let result = self.submit_row(row).await?;
             let is_own_rejection = result.status == RowStatus::Rejected
                 && result.code == Some(Code::Rejection(Rejection::SameAccount));
             if !is_own_rejection {

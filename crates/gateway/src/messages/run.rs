@@ -8,6 +8,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::sleep_until;
+use wulan_payment_file::MessageTimes;
 use wulan_payment_file::iso20022::{
     DeliveryHeader, Instruction, InvalidTransaction, MessageKind, StatusCode, TransactionStatus,
 };
@@ -24,7 +25,8 @@ pub(super) type Attempt = Result<TransactionStatus, InvalidTransaction>;
 pub(super) struct MessageRun {
     pub service: Arc<MessageService>,
     pub ledger: MessageLedger,
-    kind: MessageKind,
+    pub times: Option<MessageTimes>,
+    pub kind: MessageKind,
     bytes: Bytes,
     received_at: Instant,
     /// By transaction, under settings that reflect every change from before `received_at`.
@@ -40,7 +42,15 @@ impl MessageRun {
     ) -> Self {
         let (kind, current_instructions) = (header.kind, OnceCell::new());
         let ledger = MessageLedger::new(service.queues.clone(), kind);
-        Self { service, ledger, kind, bytes, received_at, current_instructions }
+        Self {
+            service,
+            ledger,
+            times: header.times,
+            kind,
+            bytes,
+            received_at,
+            current_instructions,
+        }
     }
 
     /// After an error, the transaction may have taken effect.

@@ -15,13 +15,30 @@ use super::record::Record;
 use super::references::{TransactionIds, check_spelling, list_possible_references, read_ids};
 use super::returns::{ReturnInstruction, separate_instructions};
 use super::status_report::{ReportedMessage, TransactionStatus};
-use super::terms::{find_stated_date, has_zone_fault};
+use super::terms::{convert_return_terms, find_stated_date, has_zone_fault};
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageRules, transfers};
-use crate::list::{Row, check_row};
+use crate::list::{MessageTimes, Row, check_row};
 
 /// The most transactions of one message.
 pub const MAX_DELIVERY_TRANSACTIONS: usize = 10_000;
+
+/// Each transaction hashes the header and carries a copy. The copies may total this many times the
+/// message's bytes, which bounds the time and the memory for it.
+const MAX_EXPANSION: usize = 16;
+
+/// The bytes that a message's transactions may still repeat.
+#[derive(Clone, Copy)]
+struct CopyBudget(usize);
+
+impl CopyBudget {
+    fn charge_bytes(&mut self, byte_count: usize) -> Result<()> {
+        self.0 = self.0.checked_sub(byte_count).with_context(|| {
+            format!("a copy of its header for each transaction would exceed {MAX_EXPANSION} times its size; send fewer transactions in a message")
+        })?;
+        Ok(())
+    }
+}
 
 /// What one transaction asks for.
 pub enum Instruction {
@@ -43,6 +60,8 @@ pub struct InvalidTransaction {
 /// What the answer to a message repeats of it.
 pub struct DeliveryHeader {
     pub kind: MessageKind,
+    /// `None` for a message that pays nothing.
+    pub times: Option<MessageTimes>,
     id: String,
     definition: String,
     digest: Digest,
@@ -120,21 +139,25 @@ impl DeliveryReader<'_> {
     /// Fails unless `bytes` are a well-formed message of a known definition, with an id.
     pub fn parse_message(self, bytes: &[u8]) -> Result<Delivery> {
         let reader = MessageReader::new(Cursor::new(bytes))?;
-        let kind = reader.get_kind()?;
+        let (kind, budget) = (reader.get_kind()?, CopyBudget(MAX_EXPANSION * bytes.len()));
         if !kind.is_transfer() && kind != MessageKind::Return {
-            return self.read_followups(reader);
+            return self.read_followups(reader, budget);
         }
-        self.read_payments(reader).or_else(|error| {
+        self.read_payments(reader, budget).or_else(|error| {
             // Reading on finds any later error in the XML.
             let reader = MessageReader::new(Cursor::new(bytes))?;
-            let mut header = read_each_record(reader, |_, _| bail!("it is not read"))?.header;
+            let mut header = read_each_record(reader, budget, |_| Ok(None))?.header;
             (header.fault, header.ids) =
                 (Some(Fault::from_error(&error, INVALID_FORMAT)), Vec::new());
             Ok(Delivery { header, instructions: Vec::new() })
         })
     }
 
-    fn read_followups(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
+    fn read_followups(
+        self,
+        reader: MessageReader<Cursor<&[u8]>>,
+        budget: CopyBudget,
+    ) -> Result<Delivery> {
         let mut followups = FollowupReader::new(
             self.rules,
             self.account_map,
@@ -142,9 +165,19 @@ impl DeliveryReader<'_> {
             reader.get_kind()?,
             &reader.definition,
         );
-        let mut delivery = read_each_record(reader, |preamble, record| {
-            Ok(Instruction::Followup(followups.parse_transaction(preamble, record)?.into()))
+        let mut delivery = read_each_record(reader, budget, |record| {
+            let followup = followups.read_record(record)?;
+            Ok(followup.map(|own| Instruction::Followup(own.into())))
         })?;
+        for (instruction, fault) in
+            delivery.instructions.iter_mut().zip(followups.find_fault().iter().cycle())
+        {
+            if let Instruction::Followup(followup) = instruction
+                && let Followup::Recall(message) = &mut **followup
+            {
+                message.fault.get_or_insert_with(|| fault.clone());
+            }
+        }
         if delivery.instructions.is_empty() {
             let name = delivery.header.kind.get_layout().transaction;
             delivery.header.fault =
@@ -153,10 +186,16 @@ impl DeliveryReader<'_> {
         Ok(delivery)
     }
 
-    fn read_payments(self, reader: MessageReader<Cursor<&[u8]>>) -> Result<Delivery> {
+    fn read_payments(
+        self,
+        reader: MessageReader<Cursor<&[u8]>>,
+        mut budget: CopyBudget,
+    ) -> Result<Delivery> {
         let (kind, mut ids, mut instructions) = (reader.get_kind()?, Vec::new(), Vec::new());
         let identity = read_transactions(reader, self.rules, |[header, record], transaction| {
             check_count(ids.len())?;
+            let preamble_length = transaction.as_ref().map_or(0, Transaction::get_preamble_length);
+            budget.charge_bytes(preamble_length.max(header.get_xml().len()))?;
             ids.push(read_ids(kind, record));
             let instruction = transaction.and_then(|own| self.resolve_transaction(header, &own));
             instructions.push(
@@ -166,9 +205,29 @@ impl DeliveryReader<'_> {
             Ok(())
         })?;
         separate_returns(&mut instructions);
+        for (instruction, fault) in instructions.iter_mut().zip(identity.fault.iter().cycle()) {
+            let row = match instruction {
+                Instruction::Pay(row) => {
+                    Row::create_unpayable(self.bank, row.reference.clone(), row.terms)
+                }
+                Instruction::Return(own) => own.create_unpayable_row(),
+                Instruction::Followup(_) | Instruction::Reject(_) => continue,
+            };
+            let invalid =
+                InvalidTransaction { fault: fault.clone(), rows: vec![row], needs_record: true };
+            *instruction = Instruction::Reject(invalid);
+        }
         let (id, definition, digest) = (identity.id, identity.definition, identity.digest);
         Ok(Delivery {
-            header: DeliveryHeader { kind, id, definition, digest, fault: None, ids },
+            header: DeliveryHeader {
+                kind,
+                times: Some(identity.times),
+                id,
+                definition,
+                digest,
+                fault: None,
+                ids,
+            },
             instructions,
         })
     }
@@ -185,6 +244,11 @@ impl DeliveryReader<'_> {
             is_rejection_final: true,
             content_tag: Some(compute_content_tag(header, record)),
             ..PaymentTerms::default()
+        };
+        let terms = if kind == MessageKind::Return {
+            convert_return_terms(terms, &self.rules.time_zone)
+        } else {
+            terms
         };
         let references = list_possible_references(kind, header, record).into_iter();
         let rows =
@@ -230,32 +294,40 @@ impl DeliveryReader<'_> {
     }
 }
 
-/// Calls `parse_transaction` with the records before the transactions, header first, and each transaction.
+/// Calls `read_record` with the header and each further record. It may fail only for a transaction.
 fn read_each_record(
     mut reader: MessageReader<Cursor<&[u8]>>,
-    mut parse_transaction: impl FnMut(&[Record], &Record) -> Result<Instruction>,
+    mut budget: CopyBudget,
+    mut read_record: impl FnMut(&Record) -> Result<Option<Instruction>>,
 ) -> Result<Delivery> {
-    let (kind, mut preamble) = (reader.get_kind()?, vec![reader.read_header()?]);
+    let (kind, header) = (reader.get_kind()?, reader.read_header()?);
     let (layout, mut ids, mut instructions) = (kind.get_layout(), Vec::new(), Vec::new());
-    let id = (preamble[0].require_text(layout.message_id))
-        .and_then(|_| preamble[0].get_id(layout.message_id))
+    let id = (header.require_text(layout.message_id))
+        .and_then(|_| header.get_id(layout.message_id))
         .context(layout.header)?
         .to_owned();
+    read_record(&header)?;
+    // A transaction repeats at most one record of each name.
+    let mut lengths = HashMap::from([(header.name.clone(), header.get_xml().len())]);
+    let (mut preamble_length, mut other_count) = (header.get_xml().len(), 0);
     while let Some(record) = reader.read_record()? {
-        check_count(ids.len().max(preamble.len()))?;
         if record.name == layout.transaction {
+            check_count(ids.len())?;
+            budget.charge_bytes(preamble_length)?;
             ids.push(read_ids(kind, record));
-            instructions.push(
-                parse_transaction(&preamble, record)
-                    .unwrap_or_else(|error| create_rejection(&error)),
-            );
-        } else if ids.is_empty() {
-            preamble.push(record.clone());
+        } else {
+            check_count(other_count)?;
+            other_count += 1;
+            let length = lengths.entry(record.name.clone()).or_default();
+            preamble_length += record.get_xml().len().saturating_sub(*length);
+            *length = record.get_xml().len().max(*length);
         }
+        instructions
+            .extend(read_record(record).unwrap_or_else(|error| Some(create_rejection(&error))));
     }
     let (definition, digest) = (reader.definition, reader.digest);
     Ok(Delivery {
-        header: DeliveryHeader { kind, id, definition, digest, fault: None, ids },
+        header: DeliveryHeader { kind, times: None, id, definition, digest, fault: None, ids },
         instructions,
     })
 }

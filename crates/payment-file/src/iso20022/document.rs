@@ -20,12 +20,34 @@ const START: &str = "<Document xmlns=\"";
 /// The records before the transactions that concern each of them.
 const PREAMBLE_NAMES: [&str; 6] = ["GrpHdr", "OrgnlGrpInf", "Assgnmt", "Case", "RslvdCase", "Sts"];
 /// They would reveal the message's other payments.
-const TOTAL_NAMES: [&str; 3] = ["CtrlSum", "TtlIntrBkSttlmAmt", "TtlRtrdIntrBkSttlmAmt"];
+const TOTAL_NAMES: [&str; 7] = [
+    "CtrlSum",
+    "TtlIntrBkSttlmAmt",
+    "TtlRtrdIntrBkSttlmAmt",
+    "OrgnlNbOfTxs",
+    "OrgnlCtrlSum",
+    "NbOfTxsPerCxlSts",
+    "NbOfTxsPerSts",
+];
+/// The records that concern the transactions after them in their container, such as a recall's reason.
+pub(super) const GROUP_NAMES: [&str; 2] = ["OrgnlGrpInfAndCxl", "OrgnlGrpInfAndSts"];
+
+/// Returns the XML of `record` as if its message had one transaction.
+fn format_without_totals(record: &Record) -> String {
+    let children = record.list_children().map(|(name, xml)| match name {
+        "NbOfTxs" => "<NbOfTxs>1</NbOfTxs>",
+        _ if TOTAL_NAMES.contains(&name) => "",
+        _ => xml,
+    });
+    format!("<{0}>{1}</{0}>", record.name, String::from_iter(children))
+}
 
 pub(super) struct DocumentBuilder {
     kind: MessageKind,
     preamble: String,
     record_names: Vec<&'static str>,
+    /// The latest of [`GROUP_NAMES`], with its [`Record::container_count`].
+    group: Option<(String, usize)>,
 }
 
 impl DocumentBuilder {
@@ -33,33 +55,38 @@ impl DocumentBuilder {
     pub fn new(kind: MessageKind, definition: &str) -> Self {
         let root = kind.get_layout().root;
         let preamble = [START, NAMESPACE_PREFIX, definition, "\"><", root, ">"].concat();
-        Self { kind, preamble, record_names: Vec::new() }
+        Self { kind, preamble, record_names: Vec::new(), group: None }
     }
 
-    /// Adds `record` to all later documents if it is the first of one of [`PREAMBLE_NAMES`].
-    pub fn add_record(&mut self, record: &Record) {
-        let name = PREAMBLE_NAMES.into_iter().find(|&name| name == record.name);
-        let Some(name) = name.filter(|name| !self.record_names.contains(name)) else { return };
-        self.record_names.push(name);
-        self.preamble.extend(["<", name, ">"]);
-        for (child_name, xml) in record.list_children() {
-            match child_name {
-                "NbOfTxs" => self.preamble.push_str("<NbOfTxs>1</NbOfTxs>"),
-                _ if TOTAL_NAMES.contains(&child_name) => {}
-                _ => self.preamble.push_str(xml),
-            }
+    pub fn get_preamble_length(&self) -> usize {
+        self.preamble.len()
+    }
+
+    /// Adds `record` to later documents if it is a group, or the first of one of [`PREAMBLE_NAMES`].
+    /// Returns whether it has.
+    pub fn add_record(&mut self, record: &Record) -> bool {
+        if GROUP_NAMES.contains(&&*record.name) && record.container_count > 0 {
+            self.group = Some((format_without_totals(record), record.container_count));
+            return true;
         }
-        self.preamble.extend(["</", name, ">"]);
+        let name = PREAMBLE_NAMES.into_iter().find(|&name| name == record.name);
+        let Some(name) = name.filter(|name| !self.record_names.contains(name)) else {
+            return false;
+        };
+        self.record_names.push(name);
+        self.preamble.push_str(&format_without_totals(record));
+        true
     }
 
     pub fn create_document(&self, transaction: &Record) -> String {
         let (layout, xml) = (self.kind.get_layout(), transaction.get_xml());
+        let group = self.group.as_ref().filter(|(_, count)| *count == transaction.container_count);
         let start = layout.container.map_or([""; 3], |name| ["<", name, ">"]);
         let end = layout.container.map_or([""; 3], |name| ["</", name, ">"]);
         let parts = [
             [&*self.preamble, "", ""],
             start,
-            [xml, "", ""],
+            [group.map_or("", |(text, _)| text), xml, ""],
             end,
             ["</", layout.root, "></Document>"],
         ];

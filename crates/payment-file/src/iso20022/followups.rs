@@ -1,6 +1,8 @@
 //! The messages about an earlier payment that move no money: pacs.028, pacs.002, camt.056 and camt.029.
 
-use anyhow::{Context, Result, bail, ensure};
+use std::collections::HashMap;
+
+use anyhow::{Context, Result, bail};
 use jiff::Timestamp;
 use wulan_types::{
     AccountId, BankId, ContentTag, DAY, MAX_REMITTANCE_BYTES, Micros, RecallKind, ReturnReason,
@@ -8,9 +10,10 @@ use wulan_types::{
 
 use super::agents::{Agent, find_agent, find_agent_account};
 use super::content::compute_content_tag;
-use super::document::DocumentBuilder;
+use super::document::{DocumentBuilder, GROUP_NAMES};
 use super::fault::{
-    FORBIDDEN_ELEMENT, FORBIDDEN_TRANSACTION, Fault, MISSING_ELEMENT, UNKNOWN_AGENT, WithCode,
+    FORBIDDEN_ELEMENT, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT, MISSING_ELEMENT,
+    UNKNOWN_AGENT, WithCode,
 };
 use super::kind::MessageKind;
 use super::record::Record;
@@ -61,16 +64,16 @@ pub(super) struct FollowupReader<'a> {
     bank: BankId,
     kind: MessageKind,
     documents: DocumentBuilder,
-}
-
-/// Returns the record whose status applies to `record` unless that has its own.
-fn find_group_status<'a>(preamble: &'a [Record], record: &Record) -> Option<&'a Record> {
-    let message_id = record.list_texts("OrgnlGrpInf/OrgnlMsgId").next().map(str::trim_ascii);
-    let mut groups = preamble.iter().filter(|own| {
-        own.name == "OrgnlGrpInfAndSts"
-            && message_id.is_none_or(|id| own.get_id("OrgnlMsgId").ok() == Some(id))
-    });
-    groups.next().filter(|_| groups.next().is_none())
+    header: Record,
+    /// The first `OrgnlMsgNmId` before the transactions.
+    definition: Option<String>,
+    /// Each `OrgnlGrpInfAndSts` of a pacs.002, by its `OrgnlMsgId`.
+    groups: HashMap<String, Record>,
+    has_transaction: bool,
+    /// The name and the container of the latest group, until a transaction has carried it.
+    unsent_group: Option<(String, usize)>,
+    /// The name of a record that no transaction carries.
+    dropped_name: Option<String>,
 }
 
 fn has_expired_date(record: &Record, rules: &MessageRules) -> bool {
@@ -90,16 +93,72 @@ impl<'a> FollowupReader<'a> {
         kind: MessageKind,
         definition: &str,
     ) -> Self {
-        Self { rules, account_map, bank, kind, documents: DocumentBuilder::new(kind, definition) }
+        let (header, groups, has_transaction, unsent_group, dropped_name) = Default::default();
+        let documents = DocumentBuilder::new(kind, definition);
+        Self {
+            rules,
+            account_map,
+            bank,
+            kind,
+            documents,
+            header,
+            definition: None,
+            groups,
+            has_transaction,
+            unsent_group,
+            dropped_name,
+        }
     }
 
-    /// `preamble` starts with the header.
-    pub fn parse_transaction(&mut self, preamble: &[Record], record: &Record) -> Result<Followup> {
-        match self.kind {
-            MessageKind::StatusRequest => self.parse_status_request(preamble, record),
-            MessageKind::Status => self.parse_answer(preamble, record),
-            _ => self.parse_recall(preamble, record).map(|own| Followup::Recall(own.into())),
+    /// Takes each record from the header on, and returns what a transaction asks for.
+    pub fn read_record(&mut self, record: &Record) -> Result<Option<Followup>> {
+        if record.name != self.kind.get_layout().transaction {
+            self.add_other_record(record);
+            return Ok(None);
         }
+        self.has_transaction = true;
+        self.unsent_group
+            .take_if(|(_, container_count)| *container_count == record.container_count);
+
+        match self.kind {
+            MessageKind::StatusRequest => self.parse_status_request(record),
+            MessageKind::Status => self.parse_answer(record),
+            _ => self.parse_recall(record).map(|own| Followup::Recall(own.into())),
+        }
+        .map(Some)
+    }
+
+    fn add_other_record(&mut self, record: &Record) {
+        let is_group = GROUP_NAMES.contains(&&*record.name);
+        let is_added = (is_group || !self.has_transaction) && self.documents.add_record(record);
+        let dropped_name = match is_added {
+            true if is_group => self
+                .unsent_group
+                .replace((record.name.clone(), record.container_count))
+                .map(|own| own.0),
+            // `CtrlData` has only the totals.
+            _ => (!is_added && record.name != "CtrlData").then(|| record.name.clone()),
+        };
+        self.dropped_name = self.dropped_name.take().or(dropped_name);
+        if self.header.name.is_empty() {
+            self.header = record.clone();
+        } else if !self.has_transaction {
+            self.definition = self
+                .definition
+                .take()
+                .or_else(|| record.list_texts("OrgnlMsgNmId").next().map(String::from));
+            if self.kind == MessageKind::Status && is_group {
+                self.groups
+                    .insert(record.get_id("OrgnlMsgId").unwrap_or_default().into(), record.clone());
+            }
+        }
+    }
+
+    /// Returns the fault of a whole recall message that has a part which no transaction carries.
+    pub fn find_fault(self) -> Option<Fault> {
+        let name = self.dropped_name.or(self.unsent_group.map(|own| own.0))?;
+        let message = format!("it has {name}, which cannot be passed on with one transaction");
+        Some(Fault::new(FORBIDDEN_ELEMENT, message))
     }
 
     fn find_account(&self, candidates: &[(&Record, &str)]) -> Option<AccountId> {
@@ -136,23 +195,27 @@ impl<'a> FollowupReader<'a> {
     }
 
     /// Reads an original that this bank has received.
-    fn parse_credit(&self, header: &Record, record: &Record) -> Result<Original> {
+    fn parse_credit(&self, record: &Record) -> Result<Original> {
         let mut original = self.parse_original(record)?;
         if original.position.is_none() {
-            original.payer_bank = Some(self.require_payer_bank(header, record)?);
+            original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }
         original.payee_bank = Some(self.bank);
         Ok(original)
     }
 
     /// A bank may forward a credit under its UETR, so only the agents tell which of the two is meant.
-    fn parse_status_request(&self, preamble: &[Record], record: &Record) -> Result<Followup> {
-        let definitions = preamble.iter().flat_map(|own| own.list_texts("OrgnlMsgNmId"));
-        let definition = record.list_texts("OrgnlGrpInf/OrgnlMsgNmId").chain(definitions).next();
+    fn parse_status_request(&self, record: &Record) -> Result<Followup> {
+        let definition =
+            record.list_texts("OrgnlGrpInf/OrgnlMsgNmId").next().or(self.definition.as_deref());
         let kind = match definition.and_then(|text| text.trim_ascii().get(.."pacs.000".len())) {
             Some("pacs.004") => Some(MessageKind::Return),
             Some("pacs.008") => Some(MessageKind::CustomerTransfer),
             Some("pacs.009") => Some(MessageKind::BankTransfer),
+            Some("camt.056" | "camt.029") => bail!(Fault::new(
+                FORBIDDEN_ELEMENT,
+                "OrgnlMsgNmId names no payment; deliver that message again for its status"
+            )),
             _ => None,
         };
         let mut original = self.parse_original(record)?;
@@ -164,7 +227,7 @@ impl<'a> FollowupReader<'a> {
                 ));
             }
         } else if (original.payer_bank, original.payee_bank) == (None, Some(self.bank)) {
-            original = self.parse_credit(&preamble[0], record)?;
+            original = self.parse_credit(record)?;
         }
         Ok(Followup::Enquiry { original, kind })
     }
@@ -186,8 +249,16 @@ impl<'a> FollowupReader<'a> {
         .with_code(MISSING_ELEMENT)
     }
 
-    fn parse_answer(&self, preamble: &[Record], record: &Record) -> Result<Followup> {
-        let group = find_group_status(preamble, record);
+    /// Returns the record whose status applies to `record` unless that has its own.
+    fn find_group(&self, record: &Record) -> Option<&Record> {
+        match record.list_texts("OrgnlGrpInf/OrgnlMsgId").next() {
+            Some(id) => self.groups.get(id.trim_ascii()),
+            None => self.groups.values().next().filter(|_| self.groups.len() == 1),
+        }
+    }
+
+    fn parse_answer(&self, record: &Record) -> Result<Followup> {
+        let group = self.find_group(record);
         let status = match (record.find_text("TxSts")?, group) {
             (None, Some(group)) if group.has_path_prefix("GrpSts") => {
                 group.require_text("GrpSts")?
@@ -211,18 +282,19 @@ impl<'a> FollowupReader<'a> {
                 )
             )),
         };
-        Ok(Followup::Answer { original: self.parse_credit(&preamble[0], record)?, reason })
+        Ok(Followup::Answer { original: self.parse_credit(record)?, reason })
     }
 
-    fn parse_recall(&mut self, preamble: &[Record], record: &Record) -> Result<RecallMessage> {
-        let (header, own_bank) = (&preamble[0], self.bank);
-        preamble.iter().for_each(|own| self.documents.add_record(own));
-        let document = self.documents.create_document(record);
-        ensure!(
-            document.len() <= MAX_REMITTANCE_BYTES,
-            "it has {} bytes, the limit is {MAX_REMITTANCE_BYTES}",
-            document.len()
-        );
+    fn parse_recall(&self, record: &Record) -> Result<RecallMessage> {
+        let header = &self.header;
+        let (own_bank, mut document) = (self.bank, self.documents.create_document(record));
+        let size_fault = (document.len() > MAX_REMITTANCE_BYTES).then(|| {
+            let length = std::mem::take(&mut document).len();
+            Fault::new(
+                INVALID_FORMAT,
+                format_args!("it has {length} bytes, the limit is {MAX_REMITTANCE_BYTES}"),
+            )
+        });
         let (kind, own_path, other_path) = match self.kind {
             MessageKind::Recall => (RecallKind::Request, PAYER_PATH, PAYEE_PATH),
             _ => (RecallKind::Answer, PAYEE_PATH, PAYER_PATH),
@@ -233,7 +305,7 @@ impl<'a> FollowupReader<'a> {
             self.find_account(&[(record, other_path), (record, "Assgne"), (header, "Assgne/Agt")]);
         let original = match kind {
             RecallKind::Request => self.parse_original(record)?,
-            RecallKind::Answer => self.parse_credit(header, record)?,
+            RecallKind::Answer => self.parse_credit(record)?,
         };
         let senders = [(record, own_path), (record, "Assgnr"), (header, "Assgnr/Agt")];
         let fault = senders.into_iter().find_map(|(record, path)| {
@@ -251,7 +323,7 @@ impl<'a> FollowupReader<'a> {
             original,
             accounts: sender.filter(|own| own.bank == own_bank).zip(receiver),
             is_original_expired: has_expired_date(record, self.rules),
-            fault,
+            fault: fault.or(size_fault),
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{Read, Seek};
 
 use anyhow::{Context, Result, anyhow, bail};
-use wulan_types::{PaymentTerms, Reference};
+use wulan_types::{MAX_REMITTANCE_BYTES, PaymentTerms, Reference};
 
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
 use super::content::compute_content_tag;
@@ -39,6 +39,10 @@ pub struct Transaction<'a> {
 impl Transaction<'_> {
     pub fn create_document(&self) -> Option<Box<str>> {
         Some(self.documents?.create_document(self.record).into())
+    }
+
+    pub fn get_preamble_length(&self) -> usize {
+        self.documents.map_or(0, DocumentBuilder::get_preamble_length)
     }
 
     /// Passes the [`INSTRUCTION_AGENTS`] of the transaction, or else of the header, to `use_agents`.
@@ -180,6 +184,23 @@ pub fn read_transactions(
     let (transaction_name, [amount_name, _]) =
         (kind.get_layout().transaction, kind.get_amount_names());
     let (mut count, mut total, expected_count) = (0, Some(0), header.transaction_count);
+    let (mut supplement, mut only_record) = (String::new(), None);
+    let mut add_record = |record: &Record, count: usize, documents: &DocumentBuilder| {
+        let amount = record.find_amount(amount_name, rules.currency).and_then(|amount| {
+            amount.with_context(|| format!("{amount_name} is missing")).with_code(MISSING_ELEMENT)
+        });
+        total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
+        let result = match count <= expected_count {
+            true => add_transaction(
+                [&header.record, record],
+                header.parse_transaction(record, amount, documents, rules),
+            ),
+            false => {
+                Err(anyhow!("NbOfTxs is only {expected_count}")).with_code(WRONG_TRANSACTION_COUNT)
+            }
+        };
+        result.with_context(|| format!("line {}, transaction {count}", record.line))
+    };
     while let Some(record) = reader.read_record()? {
         match record.name.as_str() {
             name if name == transaction_name => count += 1,
@@ -189,29 +210,33 @@ pub fn read_transactions(
                 documents.add_record(record);
                 continue;
             }
-            "SplmtryData" => continue,
+            "SplmtryData" => {
+                // Any longer text fails the check of the request's size.
+                if supplement.len() <= MAX_REMITTANCE_BYTES {
+                    supplement.push_str(record.get_xml());
+                }
+                continue;
+            }
             name => bail!("line {}: found {name:?}, expected {transaction_name}", record.line),
         }
-        let amount = record.find_amount(amount_name, rules.currency).and_then(|amount| {
-            amount.with_context(|| format!("{amount_name} is missing")).with_code(MISSING_ELEMENT)
-        });
-        total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
-        let result = match count <= expected_count {
-            true => add_transaction(
-                [&header.record, record],
-                header.parse_transaction(record, amount, &documents, rules),
-            ),
-            false => {
-                Err(anyhow!("NbOfTxs is only {expected_count}")).with_code(WRONG_TRANSACTION_COUNT)
-            }
-        };
-        result.with_context(|| format!("line {}, transaction {count}", record.line))?;
+        match (count, expected_count) {
+            (1, 1) => only_record = Some(record.clone()),
+            _ => add_record(record, count, &documents)?,
+        }
     }
+    // The message's supplementary data concerns its only transaction, in which every release reads it.
+    if let Some(mut record) = only_record {
+        record.append_unhashed_xml(&std::mem::take(&mut supplement));
+        add_record(&record, 1, &documents)?;
+    }
+    let message = "the SplmtryData of a message of several transactions could reveal the others to a payee; put it into each transaction";
     header.check_totals(count, total, rules)?;
     Ok(MessageIdentity {
         id: header.record.get_id("MsgId")?.into(),
         definition: reader.definition,
         digest: reader.digest,
+        fault: (rules.is_encrypted && !supplement.is_empty())
+            .then(|| Fault::new(FORBIDDEN_ELEMENT, message)),
         times: MessageTimes {
             created_at: find_creation_time(&header.record),
             unrecorded_until: rules.unrecorded_until,

@@ -23,6 +23,7 @@ mod statement;
 mod status_report;
 mod terms;
 mod transfers;
+mod unrecorded;
 mod xml_reader;
 mod xml_writer;
 
@@ -48,6 +49,7 @@ pub use self::followups::{Followup, RecallMessage};
 pub use self::kind::MessageKind;
 pub use self::original::{Original, describe_mismatch};
 pub use self::references::is_uetr;
+pub(crate) use self::references::{check_id_spelling, list_id_spellings};
 pub use self::returns::{ReturnInstruction, ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
 pub(crate) use self::status_report::is_report_on;

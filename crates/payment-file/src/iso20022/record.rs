@@ -36,6 +36,8 @@ impl Field<'_> {
 pub struct Record {
     pub name: String,
     pub line: u64,
+    /// Counts the message's [`super::kind::Layout::container`] elements that have started.
+    pub(super) container_count: usize,
     pub(super) arena: String,
     /// The ranges of each path and its text in `arena`, and its [`Field::shared_depth`].
     pub(super) fields: Vec<(Range<usize>, Range<usize>, usize)>,
@@ -62,6 +64,11 @@ impl Record {
 
     pub fn get_xml(&self) -> &str {
         &self.xml
+    }
+
+    /// Appends children that the other bank receives, but that no field, and so no content tag, has.
+    pub(super) fn append_unhashed_xml(&mut self, children: &str) {
+        self.xml.insert_str(self.xml.len() - self.name.len() - "</>".len(), children);
     }
 
     /// Lists the name and the XML of each child.

@@ -115,14 +115,17 @@ fn find_own_id(kind: MessageKind, record: &Record) -> Option<&str> {
     (!is_absent_id(id)).then_some(id)
 }
 
-/// Fails if the reference of a transaction has another spelling, under which a copy would pay again.
-pub(super) fn check_spelling(kind: MessageKind, record: &Record) -> Result<()> {
-    let Some(id) = find_own_id(kind, record) else { return Ok(()) };
-    ensure!(
-        id == normalize_id(id),
-        "its id is {id:?}, expected single spaces and the Unicode form NFKC"
-    );
+/// Fails unless `id` is in its normal spelling, under which a copy would pay again.
+pub(crate) fn check_id_spelling(id: &str) -> Result<()> {
+    // Most ids need no allocation.
+    let is_normal = id.bytes().all(|byte| byte.is_ascii_graphic()) || id == normalize_id(id);
+    ensure!(is_normal, "its id is {id:?}, expected single spaces and the Unicode form NFKC");
     Ok(())
+}
+
+/// Calls [`check_id_spelling`] if the reference of a transaction is its `TxId` or its `RtrId`.
+pub(super) fn check_spelling(kind: MessageKind, record: &Record) -> Result<()> {
+    find_own_id(kind, record).map_or(Ok(()), check_id_spelling)
 }
 
 /// Lists the references that a copy of an invalid transaction can have. An earlier release may have

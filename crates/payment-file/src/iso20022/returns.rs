@@ -7,8 +7,8 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    BankId, Committee, CreditReturn, EntryPosition, Page, PageScope, PaymentTerms, Receipt,
-    Reference, ReferencedTransfer, Refusal, ReturnOrder,
+    BankId, Committee, CreditReturn, EntryPosition, Page, PageScope, PaymentDate, PaymentTerms,
+    Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
@@ -19,6 +19,7 @@ use super::feed_scan::scan_feed;
 use super::group_header::{Transaction, read_transactions};
 use super::record::Record;
 use super::references::find_original_reference;
+use super::terms::convert_return_terms;
 use super::xml_reader::MessageReader;
 use super::{AccountMap, DerivationInput, MessageRules, Original, fill_cells};
 use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
@@ -43,6 +44,7 @@ pub struct ReturnInstruction {
     derivation_input: Option<DerivationInput>,
     order: ReturnOrder,
     terms: PaymentTerms,
+    rejection_date: Option<PaymentDate>,
     remittance: String,
     document: Option<Box<str>>,
     end_to_end_id: String,
@@ -91,6 +93,7 @@ impl ReturnInstruction {
                 reference: transaction.reference.clone(),
             },
             terms,
+            rejection_date: convert_return_terms(terms, &rules.time_zone).date,
             remittance: format_remittance(kind, record),
             document: transaction.create_document(),
             end_to_end_id: record.get_id("OrgnlEndToEndId")?.into(),
@@ -115,7 +118,8 @@ impl ReturnInstruction {
 
     /// Returns the row that records this return as rejected.
     pub fn create_unpayable_row(&self) -> Row {
-        Row::create_unpayable(self.payee_bank, self.order.reference.clone(), self.terms)
+        let terms = PaymentTerms { date: self.rejection_date, ..self.terms };
+        Row::create_unpayable(self.payee_bank, self.order.reference.clone(), terms)
     }
 
     fn get_position(&self) -> Result<EntryPosition> {

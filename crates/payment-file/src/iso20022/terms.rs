@@ -2,7 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use jiff::{SignedDuration, Timestamp};
-use wulan_types::{Date, Micros, PaymentDate, TimeZone};
+use wulan_types::{Date, Micros, PaymentDate, PaymentTerms, TimeZone};
 
 use super::record::Record;
 
@@ -51,6 +51,13 @@ pub fn find_stated_date([header, record]: [&Record; 2]) -> Option<PaymentDate> {
     let accepted_at = list_texts(&ACCEPTANCE_PATHS).filter_map(parse_time).min();
     let day = list_texts(&["IntrBkSttlmDt"]).flat_map(parse_date).min().map(PaymentDate::Day);
     accepted_at.filter(|_| is_instant).map(PaymentDate::AcceptedAt).or(day)
+}
+
+/// Returns the terms of the transfer that records the rejection of a return. A return has the standard
+/// lifetime even with an acceptance time, but a transfer only with a day.
+pub fn convert_return_terms(terms: PaymentTerms, time_zone: &TimeZone) -> PaymentTerms {
+    let Some(PaymentDate::AcceptedAt(time)) = terms.date else { return terms };
+    PaymentTerms { date: Some(PaymentDate::Day(time_zone.get_date(time))), ..terms }
 }
 
 /// Returns whether the dates of a transaction are invalid in `time_zone`, but may be valid in another.

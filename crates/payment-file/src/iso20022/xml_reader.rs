@@ -137,6 +137,7 @@ impl<R: Read + Seek> MessageReader<R> {
                         self.container.as_mut().filter(|own| own.0 == self.record.name)
                     {
                         (*is_open, self.record_depth) = (true, depth + 1);
+                        self.record.container_count += 1;
                         continue;
                     }
                     self.record.line = self.line;

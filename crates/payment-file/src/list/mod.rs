@@ -15,6 +15,7 @@ pub(crate) use self::identity::{
     CsvIdentity, IdentityBuilder, ListId, hide_reference, normalize_text,
 };
 use crate::amount::DeclaredCurrency;
+use crate::iso20022::fault::Fault;
 use crate::payment::Derivation;
 
 /// What a row pays.
@@ -103,6 +104,8 @@ pub(crate) struct MessageIdentity {
     /// The hash of the message's bytes.
     pub digest: Digest,
     pub times: MessageTimes,
+    /// Why no transaction may be paid. One that an earlier release has paid keeps its result.
+    pub fault: Option<Fault>,
 }
 
 /// What shows that no earlier release has answered a message. It selects no lifetime.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use tempfile::NamedTempFile;
-use wulan_types::Digest;
+use wulan_types::{Digest, Rejection};
 
 use self::earlier_results::{EarlierResults, read_reported_references};
 pub use self::file_lock::FileLock;
@@ -271,8 +271,11 @@ impl OutputFiles {
     fn write_report(&self, report: &Report, digest: Digest) -> Result<Option<PathBuf>> {
         let OutputPaths { input, status_report: path, .. } = &self.paths;
         self.paths.archive_other_report(digest)?;
-        let is_complete = (report.results.iter())
-            .all(|result| matches!(result.status, RowStatus::Settled | RowStatus::Rejected));
+        // The earlier report may have the reason of a decline whose entry is pruned since.
+        let is_complete = report.results.iter().all(|result| {
+            matches!(result.status, RowStatus::Settled | RowStatus::Rejected)
+                && *result != RowResult::from_rejection(Rejection::Declined)
+        });
         replace_file(path, input, |file| write_status_report(file, report), |_| is_complete)?;
         // The next message may have arrived and been refused before this report existed.
         let moved_path =

@@ -131,6 +131,15 @@ pub struct ClusterLedger {
 }
 
 impl ClusterLedger {
+    async fn fetch_entry(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
+        match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
+            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt.proof.entry)),
+            Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
+            Err(error) if error.is_pruning() => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
     /// Fetches the row at `position`, or its resolution if it is a reservation that has ended. The
     /// receipt has no remittance, and the caller checks its accounts.
     pub async fn fetch_latest_row(&self, position: EntryPosition) -> Result<Receipt, ClientError> {
@@ -164,12 +173,18 @@ impl Ledger for ClusterLedger {
     }
 
     async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
-        match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
-            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt.proof.entry)),
-            Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
-            Err(error) if error.is_pruning() => Ok(None),
-            Err(error) => Err(error),
+        let Some(entry) = self.fetch_entry(position).await? else { return Ok(None) };
+        // A search of the history can end at a repeat of a declined payment, which lacks the payee's reason.
+        if entry.outcome == Outcome::Rejected(Rejection::Declined)
+            && entry.operation.get_resolution().is_none()
+            && let Some(subject) = StatusSubject::from_operation(&entry.operation)
+            && let [PaymentStatus::Rejected { position: Some(first), .. }] =
+                self.read_statuses([subject].into_iter(), position.height).await?[..]
+            && first < position
+        {
+            return Ok(self.fetch_entry(first).await?.or(Some(entry)));
         }
+        Ok(Some(entry))
     }
 
     async fn wait_for_resolution(

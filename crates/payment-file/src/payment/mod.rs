@@ -6,6 +6,7 @@ mod conflicts;
 mod declaration;
 mod ledger;
 mod list_dates;
+mod new_transactions;
 mod payer;
 mod plan;
 mod request_window;

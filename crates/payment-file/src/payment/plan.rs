@@ -14,6 +14,7 @@ use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
 use super::list_dates::{find_reused_id, record_refusal};
+use super::new_transactions::check_new_transactions;
 use super::payer::{Payer, Progress, StopReason};
 use super::unpaid_rows::list_unpaid_rows;
 use super::{Ledger, OfferedRow, RowResult, RowStatus};
@@ -155,6 +156,7 @@ impl Plan {
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
+        check_new_transactions(ledger, list, &mut results).await?;
         Ok((results, declaration))
     }
 
