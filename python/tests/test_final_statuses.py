@@ -216,3 +216,11 @@ def test_a_settled_transaction_stays_settled_under_a_new_tag_key(network, hubs, 
     ) as url:
         for copy in (re.sub(DATE_PATTERN, "", message), message):
             assert Hub(url).read_statuses(copy) == ["ACSC"]
+
+
+@pytest.mark.xfail(strict=True, reason="B818: the spellings of an id cannot all be looked up")
+def test_an_id_without_its_space_does_not_pay_again(network, hubs):
+    credit = network.read_credit("1-5")
+    for spelling in ("INV 20", "INV20"):
+        hubs[0].post_message(format_payment_with_id(spelling))
+    assert network.read_credit("1-5") == credit + 100

@@ -148,11 +148,25 @@ impl ReferencePolicy {
         &self.time_zones[self.time_zones.partition_point(|&(start, _)| start <= date) - 1].1
     }
 
-    pub fn get_rules(&self, bank: BankId) -> ReferenceRules {
+    /// Returns the zone of the day at `ledger_time`, or the next zone if its days begin earlier. In
+    /// either, no day begins later than in the ledger, even if `ledger_time` lags.
+    fn get_current_zone(&self, ledger_time: Micros) -> &TimeZone {
+        let [.., (_, previous), (start, latest)] = &self.time_zones[..] else {
+            return self.get_time_zone(Date::MAX);
+        };
+        let starts_at = latest.get_day_start(*start);
+        if ledger_time < starts_at && previous.get_day_start(*start) < starts_at {
+            previous
+        } else {
+            latest
+        }
+    }
+
+    pub fn get_rules(&self, bank: BankId, ledger_time: Micros) -> ReferenceRules {
         let BankPolicy { lifetimes, unrecorded_until, .. } = *self.get_bank(bank);
         let [standard_lifetime_us, instant_lifetime_us] =
             lifetimes.map(|policy| policy.limits.window_us);
-        let time_zone = self.get_time_zone(Date::MAX).clone();
+        let time_zone = self.get_current_zone(ledger_time).clone();
         ReferenceRules { time_zone, standard_lifetime_us, instant_lifetime_us, unrecorded_until }
     }
 

@@ -131,7 +131,8 @@ impl Ledger {
 
     /// Returns the time zone and the lifetimes of the existing `bank`.
     pub fn get_reference_rules(&self, bank: BankId) -> ReferenceRules {
-        self.view_committed().totals.reference_policy.get_rules(bank)
+        let totals = self.view_committed().totals;
+        totals.reference_policy.get_rules(bank, totals.ledger_time)
     }
 
     /// Returns the limits and the occupancy of a table of the existing `bank`.

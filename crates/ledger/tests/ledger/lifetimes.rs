@@ -149,6 +149,17 @@ fn a_new_time_zone_moves_only_the_days_that_have_not_begun() {
     assert_eq!(fixture.run_at(10 * DAY + offset_us, &second), Rejected(PaymentExpired));
 }
 
+#[test]
+fn the_rules_have_a_zone_in_the_west_only_from_its_first_day() {
+    let (mut fixture, zone) = (Fixture::new(), "HST10".parse::<TimeZone>().unwrap());
+    assert_eq!(fixture.run_at(DAY, &create_dated(1, "A", 1)), Settled);
+    assert_eq!(fixture.run_consortium_action(ConsortiumAction::SetTimeZone(zone.clone())), Applied);
+    for (time, expected) in [(DAY + SECOND, TimeZone::default()), (3 * DAY, zone)] {
+        fixture.run_at(time, &create_dated(1, "A", 1));
+        assert_eq!(fixture.ledger.get_reference_rules(BankId(0)).time_zone, expected);
+    }
+}
+
 /// The capacities and the rates are scaled down alike.
 #[test]
 fn one_key_sustains_the_stated_rate_of_each_lifetime() {
