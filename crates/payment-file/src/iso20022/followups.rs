@@ -320,7 +320,7 @@ impl<'a> FollowupReader<'a> {
             derivation_input: derivation_input.context("a recall has a derived reference")?,
             content_tag: compute_content_tag(header, record),
             document,
-            original,
+            original: original.without_amounts(),
             accounts: sender.filter(|own| own.bank == own_bank).zip(receiver),
             is_original_expired: has_expired_date(record, self.rules),
             fault: fault.or(size_fault),

@@ -104,6 +104,11 @@ impl Original {
             || self.amounts != [None; 2]
     }
 
+    /// A recall moves nothing, so its amounts are for the other bank to check.
+    pub(super) fn without_amounts(self) -> Self {
+        Self { amounts: [None; 2], ..self }
+    }
+
     pub fn has_amount(&self, amount: u64) -> bool {
         self.amounts.iter().flatten().all(|&own| own == amount)
     }
