@@ -148,7 +148,7 @@ impl Archiver {
         let is_damaged = |file| report.damaged_files.contains_key(&file);
         let is_lost = proven_id.is_none() || SegmentFile::REQUIRED.into_iter().any(is_damaged);
         // Once a block is pruned, its `partial` payloads may exist nowhere.
-        let is_retained = segment.last_height >= self.state.lock().watermark;
+        let is_retained = (1..=segment.last_height).contains(&self.state.lock().watermark);
         let completeness = (!is_lost).then(|| {
             if !report.missing_shares.is_empty() || (lacks_payloads && is_retained) {
                 Completeness::Blocks

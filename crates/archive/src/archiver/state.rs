@@ -40,7 +40,7 @@ pub(super) struct State {
     /// The highest block that is known to belong in the archive.
     pub last_height: Height,
     pub start_height: Height,
-    /// The data directory's.
+    /// The data directory's, or 0 until that has been readable.
     pub watermark: Height,
     /// Those with a `partial` batch whose full form no source has supplied.
     pub segments_without_payloads: BTreeSet<Segment>,
@@ -81,7 +81,7 @@ impl State {
 
     pub fn record_local_history(&mut self, local: &LocalHistory) {
         let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
-        self.watermark = local.watermark;
+        self.watermark = self.watermark.max(local.watermark);
         self.retained_heights = create_set(local.watermark.max(1)..=sealed_height);
         self.last_height =
             self.last_height.max(sealed_height).max(local.watermark.saturating_sub(1));
