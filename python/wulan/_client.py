@@ -459,5 +459,5 @@ class Client:
         return [AccountRow(*row) for row in self._terminal.list_table("accounts")]
 
     def list_caps(self) -> list[CapRow]:
-        """List every bank's debit cap, on which f + 1 replicas agree, and unverified position."""
+        """List each readable debit cap, on which f + 1 replicas agree, and unverified position."""
         return [CapRow(*row) for row in self._terminal.list_table("caps")]
