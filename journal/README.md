@@ -18,7 +18,6 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Liveness against Byzantine leaders](byzantine-liveness.md)
 - [One monitor for leaders](leader-monitor.md)
 - [Correct leaders that were barred](false-accusations.md)
-- [Rules version 6](rules-version-6.md)
 - [Ledger time under wrong clocks](ledger-time.md)
 - [Why a receipt's time has no bound (K11, B115)](receipt-time-bound.md)
 - [An idle cluster](idle.md)
@@ -78,6 +77,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Immutable payment files](immutable-payment-files.md)
 - [ISO 20022](iso-20022.md)
 - [A gateway without state](gateway.md)
+- [Final negative statuses of ISO 20022 messages](final-negative-statuses.md)
 - [Proving that a statement is complete](statements.md)
 - [Statements that outlive their author](stale-statements.md)
 - [Feeds that prove their completeness](feed-proofs.md)
@@ -123,6 +123,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [The last block of an earlier release](upgrade-boundary.md)
 - [The upgrade to version 5](upgrade-from-votes.md)
 - [Upgrades without a stop](rolling-upgrades.md)
+- [Rules version 6](rules-version-6.md)
 - [Converting the history of disk formats 1 to 4](history-conversion.md)
 
 ## The process
@@ -160,8 +161,10 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [The trace of stages](stage-trace.md)
 - [Figures published before lane credit](earlier-figures.md)
 - [The figures of release 0.1.0](release-0.1.0-figures.md)
+- [The figures of release 0.3.0](release-0.3.0-figures.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [The cost of release 0.5.0](cost-of-0.5.0.md)
+- [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
 
 ## Replaced designs
 
@@ -171,6 +174,3 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Keeping the archive complete](archive-and-scrub.md)
 - [Payment references](payment-references.md)
 - [One rule for reruns of a payment file](payment-file-reruns.md)
-
-- [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
-- [The figures of release 0.3.0](release-0.3.0-figures.md)
