@@ -72,12 +72,17 @@ fn repaired_damage_after_the_snapshot_counts_as_a_fault_until_the_next_one() {
     let mut cluster = Cluster::extract_sample(VERSION_1);
     // A direct write repeats the log's last page, which would undo the damage.
     cluster.has_direct_io = false;
-    cluster.start_all();
-    // Without a quorum, no snapshot precedes the repair.
-    [2, 3].into_iter().for_each(|bank| cluster.stop_replica(bank));
-    cluster.run_until(|cluster| !cluster.get_status(0).unwrap().is_ready);
-    let height = cluster.get_status(0).unwrap().certified_height;
-    let (block, _) = cluster.get_store(0).read_block(height).unwrap();
+    let stop_quorum = |_| {
+        cluster.start_all();
+        // Without a quorum, no snapshot precedes the repair.
+        [2, 3].into_iter().for_each(|bank| cluster.stop_replica(bank));
+        cluster.run_until(|cluster| !cluster.get_status(0).unwrap().is_ready);
+        let height = cluster.get_status(0).unwrap().certified_height;
+        cluster.get_store(0).read_block(height).unwrap().0
+    };
+    // The last block of an epoch may be that of a snapshot, which copies it out of the log.
+    let block = (0..20).map(stop_quorum).find(|block| !block.header.ends_epoch).unwrap();
+    let height = block.header.height;
     let header_bytes = encode(&block.header);
     for entry in std::fs::read_dir(cluster.get_path().join("bank-0/data/log/00000000")).unwrap() {
         let path = entry.unwrap().path();
