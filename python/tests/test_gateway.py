@@ -51,13 +51,14 @@ def format_bulk(*transactions):
     return format_message("pacs.008.001.08", "FIToFICstmrCdtTrf", transactions)
 
 
-def test_the_readme_pays_once_and_the_payee_gets_the_whole_transaction(network, hubs):
+def test_the_readme_pays_once_and_the_payee_gets_the_whole_transaction(network, hubs, tmp_path):
     commands = re.search(r"```sh\n(sed [^`]*)```", (ROOT / "README.md").read_text())[1]
     environment = {f"WULAN_GATEWAY_{bank}": network.gateway_urls[bank] for bank in (0, 1)}
+    environment["TMPDIR"] = str(tmp_path)
     credit = network.read_credit("1-5")
     for _ in range(2):
         output = subprocess.check_output(
-            commands.splitlines()[0], shell=True, cwd=ROOT, env=os.environ | environment
+            "\n".join(commands.splitlines()[:2]), shell=True, cwd=ROOT, env=os.environ | environment
         )
         assert b"<TxSts>ACSC</TxSts>" in output
     assert network.read_credit("1-5") == credit + 1250
