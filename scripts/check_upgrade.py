@@ -438,7 +438,8 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     archives = [new.start_process(f"archive --home {bank}", "archives") for bank in BANKS]
     if any("block is void" in (new.directory / f"{bank}.txt").read_text() for bank in BANKS):
         raise RuntimeError("the upgrade has discarded a logged block")
-    new.run_command("verify-receipt receipt.json --genesis genesis.json")
+    # The key asks the members for a confirmation, if a signer's keys have been replaced since.
+    new.send_request("verify-receipt receipt.json", "terminal.key")
     check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)

@@ -54,7 +54,15 @@ fn audit_totals_and_receipts_are_equal_before_and_after_the_upgrade(sample: Samp
         [sample.certified_height, sample.logged_height]
     );
     for name in ["receipt"].into_iter().chain((sample.version >= 3).then_some("credit")) {
-        assert_eq!(run_wulan(&cluster, 0, &format!("verify-receipt {name}.json")).0, 0, "{name}");
+        let path = cluster.get_path().join(format!("{name}.json"));
+        let receipt: Receipt = serde_json::from_slice(&std::fs::read(path).unwrap()).unwrap();
+        let key_history = cluster.open_home(0).key_history;
+        assert!(receipt.verify_proof(key_history.get_committee()), "{name}");
+        // Bank 2 or 3 has signed these, and has replaced its keys since.
+        let has_retired_signer = [(2, "receipt"), (4, "credit")].contains(&(sample.version, name));
+        let (code, result) = run_wulan(&cluster, 0, &format!("verify-receipt {name}.json"));
+        assert_eq!(code, if has_retired_signer { 5 } else { 0 }, "{result}");
+        assert_eq!(result["has_retired_signers"] == true, has_retired_signer, "{result}");
     }
     let check_totals = |cluster: &Cluster, blocks: &[Arc<Block>]| {
         let (code, audit) = run_wulan(cluster, 0, "audit");
