@@ -8,3 +8,4 @@
 - **Cost:** One more read for a transaction with such an id. A hub that quotes a wrong `OrgnlEndToEndId` is now refused.
   If two credits share a reference and no stated value tells them apart, the gateway still takes the latest: no query finds the earlier one.
 - **Test:** `test_an_id_that_contradicts_the_original_stops_a_return`, `test_a_return_follows_a_reservation_to_its_settlement`.
+  `test_a_return_that_matches_two_credits_does_not_take_the_later_one` shows the remainder, and is expected to fail.

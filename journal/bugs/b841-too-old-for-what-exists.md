@@ -10,4 +10,4 @@
 
 **Cost.** While a member is down, reads of pruned data exit with 5 instead of 4. A conclusion costs a query to each member, once in 10 s. Blocks before a gap stay unreadable with events after a key change: accepting f + 1 equal anchors would need replicas to send pages that terminals of 0.5.0 take for forgeries.
 
-**Test.** `crates/client/tests/pruning.rs`, and `a_failed_search_for_an_expired_payment_leaves_it_unknown`.
+**Test.** `crates/client/tests/pruning.rs`, and `a_failed_search_for_an_expired_payment_leaves_it_unknown`. `test_events_below_a_gap_stay_readable_after_key_changes` is expected to fail.

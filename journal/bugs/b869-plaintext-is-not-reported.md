@@ -11,4 +11,4 @@
 **Open.** The payment still settles, and its text is exposed: a refusal to ack would need a time on which all agree, and comes after the batch was sent. A shard does not show whether its remittance is plaintext, so under `coded` a faulty owner can hide that.
 The audit does not count such payments.
 
-**Test.** `plaintext_is_reported_for_a_day_once_encryption_is_required`.
+**Test.** `plaintext_is_reported_for_a_day_once_encryption_is_required`. `test_a_replica_that_was_cut_off_orders_no_plaintext` shows the settlement on real processes. It is expected to fail, but depends on a race, so it may pass.

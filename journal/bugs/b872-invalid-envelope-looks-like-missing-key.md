@@ -12,4 +12,5 @@ This is no proof for others, and Python's rows and the gateway's events do not h
 
 **Cost.** None.
 
-**Test.** `test_an_invalid_envelope_differs_from_a_missing_key`.
+**Test.** `test_an_invalid_envelope_differs_from_a_missing_key`. `test_the_row_of_an_invalid_envelope_differs_from_that_of_a_missing_key` and
+`test_the_event_of_an_invalid_envelope_differs_from_that_of_a_missing_key` are expected to fail.
