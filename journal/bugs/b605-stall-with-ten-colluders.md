@@ -18,3 +18,4 @@ Fetches of payloads now ask such a peer last, also as an owner.
 **Open.** A member that answers just after each timeout still delays the blocks that it is asked for, since batches are not hedged.
 
 **Tests.** The plan `withholders-keep-replicas-behind-970017`, and `later_fetch_does_not_wait_for_an_owner_that_has_left_a_request_unanswered`.
+`late_batches_do_not_delay_the_catch_up_by_a_timeout` is expected to fail: with two such members of seven, one catch-up takes 1.33 s instead of 0.28 s.

@@ -18,4 +18,4 @@ The same check follows when only a restore has shown a key change. The offline c
 A real segment without a record of proof, with retired signers at its end and a gap above it, cannot be told from a forgery. It stays stored, but is `missing`.
 The inventory has a new field, which 0.5.0 ignores.
 
-**Tests.** `retired_keys::*` in the archive's tests.
+**Tests.** `retired_keys::*` in the archive's tests. Of these, `real_segment_of_an_earlier_release_outlasts_a_gap_and_a_key_change` is expected to fail.

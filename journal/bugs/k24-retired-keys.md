@@ -13,3 +13,5 @@ Statements of retired keys still verify, and the ledger still accepts such a rec
 **Cost.** Real receipts need the same confirmation once one of their f + 1 signers has replaced its keys. One whose block no member or archive has can never be confirmed.
 
 **Test.** `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation` and `test_python_needs_a_block_proof_for_a_receipt_of_retired_keys`.
+`retired_keys_forge_no_statement_from_before_their_retirement`, `retired_keys_forge_no_original_from_before_their_change` and, for Rust's `Cluster::verify_receipt` alone,
+`retired_keys_forge_no_receipt_from_before_their_retirement` are expected to fail.

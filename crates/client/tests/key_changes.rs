@@ -331,6 +331,19 @@ fn retired_keys_forge_no_receipt_from_before_their_retirement() {
     );
 }
 
+/// K24. No replica has computed this summary, but the retired keys sign it.
+#[test]
+#[should_panic(expected = "the forged statement verifies")]
+fn retired_keys_forge_no_statement_from_before_their_retirement() {
+    let (generations, changes) = create_changes();
+    let (keys, (height, ..)) = (&generations[0], BOUNDARIES[0]);
+    let summary = StatementSummary::new(PageScope::Bank(BankId(0)), Period::Day(1), (0, height), 0);
+    let sign = |id| (id, keys.create_keyring(id).sign_value(summary.clone()).signature);
+    let certificate = StatementCertificate { signatures: vec![sign(0), sign(1)], summary };
+    let result = certificate.verify_signatures(&create_cluster(keys, &changes).get_committee());
+    assert!(result.is_err(), "the forged statement verifies");
+}
+
 #[test]
 fn new_key_is_not_active_because_an_upgrade_has_moved_its_lane() {
     let committee = &create_changes().0[1].committee;

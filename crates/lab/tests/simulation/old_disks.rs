@@ -330,6 +330,21 @@ fn lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted() {
     assert!(is_lost_vote_detected_after_restart(2), "replica 3 requested no rejoin");
 }
 
+/// K5. Replica 2 gets only the last votes before the rollback, and writes them after 100 to 200 ms.
+#[test]
+#[should_panic(expected = "the witness has forgotten the vote")]
+fn lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once() {
+    let [after_write, before_write] = [3 * SECOND, SECOND + 10 * MILLISECOND].map(|time| {
+        let mut plan = create_lost_vote_plan(100 * MILLISECOND);
+        let partition = create_partition(&[3], &[2], Traffic::All);
+        add_disruption(&mut plan, SECOND / 2..920 * MILLISECOND, partition);
+        add_disruption(&mut plan, time..time + 1, DisruptionKind::PowerLoss { replicas: vec![2] });
+        run_with_late_request(&plan, true)
+    });
+    assert!(after_write.is_some(), "replica 2 is no witness");
+    assert!(before_write.is_some(), "the witness has forgotten the vote");
+}
+
 /// Known issue. Until the answer, this run equals one with an intact disk and replica 2 down, in
 /// which replica 3 has to sign.
 #[test]

@@ -221,6 +221,23 @@ fn retired_keys_prove_only_credits_from_before_their_change() {
     assert_eq!(submit_return(&mut fixture, credit_return), Settled);
 }
 
+/// K24. Member 1 and the retired key of member 0 certify a larger credit than the one that settled.
+#[test]
+#[should_panic(expected = "the return of a forged credit has settled")]
+fn retired_keys_forge_no_original_from_before_their_change() {
+    let (mut fixture, credit) = settle_credit();
+    let mut identity = fixture.cluster.genesis.list_identities().remove(0);
+    identity.signing_key = fixture.get_key(("signing", 0, 1));
+    let members = vec![MemberChange::Update { bank: BankId(0), identity, lane_position: 1 }];
+    let change = KeyChange { number: 1, closed_day_count: 0, members };
+    let header = &credit.certificate.header;
+    fixture.ledger.set_committee(&fixture.cluster.committee.create_successor(header, &change));
+    let entry = Entry { operation: create_transfer((0, 0), (1, 0), 101), ..credit.proof.entry };
+    let forged = fixture.create_receipts(header.height, header.ledger_time, &[entry]).remove(0);
+    let outcome = run_return(&mut fixture, &forged, 101, "R1");
+    assert_ne!(outcome, Settled, "the return of a forged credit has settled");
+}
+
 #[test]
 fn the_signatures_of_the_original_are_part_of_the_request() {
     let (fixture, mut credit) = settle_credit();

@@ -233,3 +233,18 @@ fn legacy_variant_of_an_absent_decision_is_not_copied() {
         [archive, expected].map(|own| fs::read(own.get_path(4..=6, SegmentFile::Blocks)).unwrap());
     assert!(found == expected);
 }
+
+/// B830. Without a record of its proof, the segment cannot be told from a forgery.
+#[test]
+#[should_panic(expected = "the real segment below the gap is missing")]
+fn real_segment_of_an_earlier_release_outlasts_a_gap_and_a_key_change() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_full_archive(PAYEE);
+    archive.delete_segment(4..=6);
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
+    archive.remove_proofs();
+    archive.learn_keys(chain.retire_signers());
+    let heights = archive.run_check(CheckDepth::Contents).archived_heights;
+    assert_eq!(heights.last(), Some(&(7..=9)));
+    assert_eq!(heights, [1..=3, 7..=9], "the real segment below the gap is missing");
+}
