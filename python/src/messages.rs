@@ -25,7 +25,7 @@ pub async fn pay_message(
     let list = read_message(&ledger, file, &account_map).await?;
     let (files, list) =
         OutputFiles::lock_message(&ledger, path, list, &account_map, &|_| {}).await?;
-    let mut plan = files.read_plan(&ledger, list).await?;
+    let mut plan = files.read_plan(&ledger, list, &[]).await?;
     continue_old_run(&ledger, path, &mut plan, OldRunOptions::default()).await?;
     files.archive_outdated_files(&plan)?;
     let report = plan.pay_rows(&ledger, pending(), &|_| {}).await?;

@@ -54,8 +54,10 @@ def test_a_completed_list_pays_only_its_added_rows(network, path):
     write_list(path, "wages-2", table)
     for options in [[], ["--dry-run"]]:
         assert f'--repeat-list "wages@{TODAY}"' in pay_file(network, path, 1, *options)["error"]
+    options = ["--repeat-list", f"wages@{TODAY}"]
+    assert f'--repeat-list "wages-added@{TODAY}"' in pay_file(network, path, 1, *options)["error"]
     assert network.read_credit("1-2") == 111
-    pay_file(network, path, 0, "--repeat-list", f"wages@{TODAY}")
+    pay_file(network, path, 0, *options, "--repeat-list", f"wages-added@{TODAY}")
     assert network.read_credit("1-2") == 222
 
 

@@ -19,6 +19,7 @@ pub use csv_input::{CsvOptions, read_csv, sheet};
 pub use list::{ListOptions, MessageTimes, Payment, PaymentList, Row};
 pub use output::{
     FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_outputs, check_new_list,
+    preview_plan,
 };
 pub use payment::{
     Action, Answer, Claim, ClusterLedger, Code, Derivation, Ledger, OfferedRow, Plan, Progress,

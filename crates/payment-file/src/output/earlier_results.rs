@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 use std::fs::File;
-use std::io::{self, ErrorKind};
+use std::io::{self, BufRead, BufReader, ErrorKind};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -12,8 +12,9 @@ use wulan_types::{Date, Digest};
 use super::OutputPaths;
 use super::results::{DATE_COLUMN, INPUT_COLUMN, LIST_COLUMN, format_input_cell};
 use crate::csv_input::sheet::{Sheet, SheetRow, find_columns};
-use crate::csv_input::{REFERENCE_COLUMN, parse_date};
-use crate::list::{CsvIdentity, normalize_text};
+use crate::csv_input::{DATE_NAME, REFERENCE_COLUMN, UNPAID_TITLE, parse_date};
+use crate::list::{CsvIdentity, PaymentList, normalize_text};
+use crate::spreadsheet::{encode_text_cell, escape_cell};
 
 /// Only the results of releases before 0.5.0 have it. They are state, which stays at its path.
 const OLD_STATE_COLUMN: &str = "wulan_request_id";
@@ -89,32 +90,82 @@ impl EarlierResults {
     }
 }
 
-/// Lists the paths of the numbered results and then of the current ones, oldest first.
-fn list_result_paths(OutputPaths { input, results, .. }: &OutputPaths) -> Result<Vec<PathBuf>> {
-    let mut numbered_paths = Vec::new();
-    for entry in input.parent().unwrap_or(input).read_dir()? {
-        let (path, name) = entry.map(|entry| (entry.path(), PathBuf::from(entry.file_name())))?;
-        let number = name.file_stem().and_then(|stem| Path::new(stem).extension()?.to_str());
-        let number = number.and_then(|text| text.parse::<u32>().ok());
-        if number.is_some_and(|number| results.with_extension(format!("{number}.csv")) == path) {
-            numbered_paths.push((number, path));
-        }
-    }
-    numbered_paths.sort_unstable();
-    Ok(numbered_paths.into_iter().map(|(_, path)| path).chain([results.clone()]).collect())
+/// Splits the name `STEM.KIND.csv` or `STEM.KIND.NUMBER.csv` into the stem and the number.
+fn split_output_name<'a>(name: &'a str, kind: &str) -> Option<(&'a str, Option<u32>)> {
+    let name = name.strip_suffix(".csv")?;
+    let (stem, end) = name.rsplit_once('.')?;
+    let number = end.parse().ok();
+    let name = if number.is_some() { stem } else { name };
+    Some((name.strip_suffix(kind)?.strip_suffix('.')?, number))
 }
 
-/// Calls `visit_file` for each results file beside the input, oldest first.
+/// Returns the name of the input whose run offered the file `name`, or else `name`.
+fn get_original_name(name: &str) -> &str {
+    let parts = ["added", "unpaid"].into_iter().find_map(|kind| split_output_name(name, kind));
+    parts.map_or(name, |(stem, _)| get_original_name(stem))
+}
+
+/// Lists the outputs of `kind` that belong to `input`, its original or the files that they offered.
+/// Those of `input` come last, and those of one file oldest first.
+fn list_output_paths(input: &Path, kind: &str) -> Result<Vec<PathBuf>> {
+    let input_name = input.file_name().unwrap_or_default().to_string_lossy();
+    let mut paths = Vec::new();
+    for entry in input.parent().unwrap_or(input).read_dir()? {
+        let path = entry?.path();
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        if let Some((stem, number)) = split_output_name(&name, kind)
+            && get_original_name(stem) == get_original_name(&input_name)
+        {
+            paths.push(((stem == input_name, stem.to_owned(), number.unwrap_or(u32::MAX)), path));
+        }
+    }
+    paths.sort_unstable();
+    Ok(paths.into_iter().map(|(_, path)| path).collect())
+}
+
+/// Finds the latest file of unpaid rows of the list with the id and date of `identity`.
+pub(super) fn find_unpaid_file(paths: &OutputPaths, identity: &CsvIdentity) -> Option<PathBuf> {
+    let (date, id) = (identity.declaration.date, encode_text_cell(&identity.id.0));
+    let titles = format!("{DATE_NAME}{date}{UNPAID_TITLE}{id}");
+    let has_titles = |path: &PathBuf| {
+        File::open(path).is_ok_and(|file| {
+            let lines = BufReader::new(file).lines().map_while(Result::ok).skip(1).take(2);
+            fold_text(&String::from_iter(lines)) == fold_text(&titles)
+        })
+    };
+    list_output_paths(&paths.input, "unpaid").ok()?.into_iter().rfind(has_titles)
+}
+
+/// Calls `visit_file` for each results file beside the input, in the order of [`list_output_paths`].
 pub(super) fn visit_results(
     paths: &OutputPaths,
     mut visit_file: impl FnMut(&Path, EarlierResults) -> Result<()>,
 ) -> Result<()> {
-    for path in list_result_paths(paths).context("cannot list the results beside it")? {
+    let result_paths = list_output_paths(&paths.input, "results");
+    for path in result_paths.context("cannot list the results beside it")? {
         (EarlierResults::open_file(&path))
             .and_then(|results| results.map_or(Ok(()), |results| visit_file(&path, results)))
             .with_context(|| format!("cannot check the earlier results {}", path.display()))?;
     }
     Ok(())
+}
+
+/// Returns whether one results file of release 0.5.0 has every reference of `list`.
+pub(super) fn has_old_results(paths: &OutputPaths, list: &PaymentList) -> Result<bool> {
+    let mut is_found = false;
+    visit_results(paths, |_, mut results| {
+        let (column, mut references) =
+            (results.find_result_column(REFERENCE_COLUMN), HashSet::new());
+        let mut has_row = results.find_result_column(INPUT_COLUMN).is_none();
+        while has_row {
+            references.insert(results.get_cell(column).to_owned());
+            has_row = results.read_next_row()?;
+        }
+        is_found |=
+            list.rows.iter().all(|row| references.contains(&*escape_cell(row.reference.as_str())));
+        Ok(())
+    })?;
+    Ok(is_found)
 }
 
 /// Returns the `wulan_reference` cells of the results of the list with the id and date of `identity`.

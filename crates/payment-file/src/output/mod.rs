@@ -7,6 +7,7 @@ mod repeated_rows;
 mod replacement;
 mod results;
 
+use std::collections::HashSet;
 use std::fs::{File, TryLockError};
 use std::io::Cursor;
 use std::path::{Path, PathBuf};
@@ -17,7 +18,9 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tempfile::NamedTempFile;
 use wulan_types::{Digest, Rejection};
 
-use self::earlier_results::{EarlierResults, read_reported_references};
+use self::earlier_results::{
+    EarlierResults, find_unpaid_file, has_old_results, read_reported_references,
+};
 pub use self::file_lock::FileLock;
 use self::repeated_rows::check_repeated_rows;
 use self::replacement::{archive_file, find_numbered_path, replace_file};
@@ -25,6 +28,7 @@ use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
 use crate::list::{CsvIdentity, Source};
 use crate::payment::{EditedList, ReusedId, find_added_rows, record_refusal};
+use crate::spreadsheet::escape_cell;
 use crate::{
     ClusterLedger, Ledger, PaymentList, Plan, Progress, Report, Row, RowResult, RowStatus, RunError,
 };
@@ -112,7 +116,19 @@ pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Re
             check_unescaped_reference(row, identity)?;
         }
     }
-    check_repeated_rows(&OutputPaths::new(path)?, plan, identity, repeated_lists)
+    let indexes = (0..plan.results.len()).filter(|&index| plan.results[index].needs_request());
+    let (paths, indexes) = (OutputPaths::new(path)?, Vec::from_iter(indexes));
+    check_repeated_rows(&paths, (&plan.list, identity), &indexes, None, repeated_lists)
+}
+
+/// Like [`Plan::read_statuses`], but results beside `path` can show that release 0.5.0 began `list`.
+pub async fn preview_plan(
+    ledger: &impl Ledger,
+    path: &Path,
+    list: PaymentList,
+) -> Result<Plan, RunError> {
+    let has_old_run = |list: &PaymentList| has_old_results(&OutputPaths::new(path)?, list);
+    Plan::read_or_return_list(ledger, list, has_old_run).await.map_err(|refusal| refusal.0)
 }
 
 /// The files that a run has written.
@@ -183,24 +199,31 @@ impl OutputFiles {
         Ok((files, read_message(ledger, input, account_map).await?))
     }
 
-    /// Like [`Plan::read_statuses`], but it records the refusal of a redated list in the ledger, and
-    /// writes the rows that an edit has added.
+    /// Like [`preview_plan`], but it records the refusal of a redated list in the ledger, and writes
+    /// the rows that an edit has added. `repeated_lists` is as in [`check_new_list`].
     pub async fn read_plan(
         &self,
         ledger: &impl Ledger,
         list: PaymentList,
+        repeated_lists: &[String],
     ) -> Result<Plan, RunError> {
-        let (error, list) = match Plan::read_or_return_list(ledger, list).await {
+        let has_old_run = |list: &PaymentList| has_old_results(&self.paths, list);
+        let (mut error, list) = match Plan::read_or_return_list(ledger, list, has_old_run).await {
             Ok(plan) => return Ok(plan),
             Err(refusal) => *refusal,
         };
-        let (RunError::Other(cause), Source::Csv(identity)) = (&error, &list.source) else {
+        let (RunError::Other(cause), Source::Csv(identity)) = (&mut error, &list.source) else {
             return Err(error);
         };
         if cause.is::<ReusedId>() {
             record_refusal(ledger, list.get_bank(), identity).await?;
-        } else if cause.is::<EditedList>() {
-            let outcome = match self.offer_added_rows(ledger, &list, identity).await {
+        } else if let Some(edit) = cause.downcast_mut::<EditedList>() {
+            // The edit has moved that file to a numbered name.
+            if let Some(path) = find_unpaid_file(&self.paths, identity) {
+                edit.unpaid_path = path.display().to_string();
+            }
+            let outcome = match self.offer_added_rows(ledger, &list, identity, repeated_lists).await
+            {
                 Ok(0) => return Err(error),
                 Ok(row_count) => format!(
                     "This file is that list with further rows. To pay those {row_count}, pay {}",
@@ -219,12 +242,25 @@ impl OutputFiles {
         ledger: &impl Ledger,
         list: &PaymentList,
         identity: &CsvIdentity,
+        repeated_lists: &[String],
     ) -> Result<usize, RunError> {
         let references = read_reported_references(&self.paths, identity)?;
-        let rows = find_added_rows(ledger, list, identity, &references).await?;
+        let (declared_rows, rows) = find_added_rows(ledger, list, identity, &references).await?;
         rows.iter()
             .try_for_each(|row| check_unescaped_reference(&list.rows[row.index], identity))?;
         let path = &self.paths.added_rows;
+        let references =
+            HashSet::from_iter(declared_rows.iter().map(|row| escape_cell(&row.reference).into()));
+        let indexes = Vec::from_iter(rows.iter().map(|row| row.index));
+        // The offered file may be paid at another path, where no results stop it.
+        check_repeated_rows(
+            &self.paths,
+            (list, identity),
+            &indexes,
+            Some(&references),
+            repeated_lists,
+        )
+        .or_else(|error| archive_file(path).and(Err(error)))?;
         match rows.is_empty() {
             true => archive_file(path)?,
             false => self.write_table(path, |file| {

@@ -11,11 +11,12 @@ use wulan_types::AccountId;
 
 use super::OutputPaths;
 use super::earlier_results::{EarlierResults, fold_text, visit_results};
+use super::results::get_original_id;
+use crate::AmountFormat;
 use crate::csv_input::REFERENCE_COLUMN;
 use crate::csv_input::sheet::find_columns;
-use crate::list::{CsvIdentity, PaymentList};
+use crate::list::{CsvIdentity, PaymentList, Row};
 use crate::spreadsheet::{escape_cell, may_be_reformatted};
-use crate::{AmountFormat, Plan};
 
 /// A spreadsheet rounds a number to this many digits.
 const SIGNIFICANT_DIGITS: usize = 15;
@@ -35,6 +36,7 @@ fn fold_reference(text: &str) -> Option<String> {
 struct Comparison<'a> {
     list: &'a PaymentList,
     identity: &'a CsvIdentity,
+    declared_references: Option<&'a HashSet<String>>,
     /// The row indexes by their folded references. A derived reference has none.
     rows: HashMap<PaymentKey, HashMap<Option<String>, Vec<usize>>>,
     /// The name and the results path of each list that was compared.
@@ -44,22 +46,24 @@ struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    fn new(list: &'a PaymentList, identity: &'a CsvIdentity) -> Self {
+    fn new(
+        list: &'a PaymentList,
+        identity: &'a CsvIdentity,
+        declared_references: Option<&'a HashSet<String>>,
+    ) -> Self {
         let (rows, other_lists, repeats) = Default::default();
-        Self { list, identity, rows, other_lists, repeats }
+        Self { list, identity, declared_references, rows, other_lists, repeats }
     }
 
-    fn index_rows(&mut self, plan: &Plan) {
+    fn index_rows(&mut self, row_indexes: &[usize]) {
         let column = find_columns(self.list.get_header(), "remittance").first().copied();
-        for (index, row) in self.list.rows.iter().enumerate() {
-            if plan.results[index].needs_request() {
-                let text = column.and_then(|column| self.list.list_cells(index).nth(column));
-                let own = &row.payment;
-                let key = (own.from, own.to, own.amount, fold_text(text.unwrap_or_default()));
-                let reference = fold_reference(row.reference.as_str())
-                    .filter(|_| !self.identity.has_derived_references);
-                self.rows.entry(key).or_default().entry(reference).or_default().push(index);
-            }
+        for &index in row_indexes {
+            let text = column.and_then(|column| self.list.list_cells(index).nth(column));
+            let Row { payment: own, reference, .. } = &self.list.rows[index];
+            let key = (own.from, own.to, own.amount, fold_text(text.unwrap_or_default()));
+            let reference = fold_reference(reference.as_str())
+                .filter(|_| !self.identity.has_derived_references);
+            self.rows.entry(key).or_default().entry(reference).or_default().push(index);
         }
     }
 
@@ -77,7 +81,10 @@ impl<'a> Comparison<'a> {
         loop {
             let get_cell = |column| results.get_cell(column).trim();
             let accounts = get_cell(from).parse().ok().zip(get_cell(to).parse().ok());
-            let may_be_paid = !["rejected", "not_sent"].contains(&get_cell(status));
+            let is_declared_row = has_same_date
+                && self.declared_references.is_some_and(|own| own.contains(get_cell(reference)));
+            let may_be_paid =
+                !is_declared_row && !["rejected", "not_sent"].contains(&get_cell(status));
             // That run may have had another format.
             let digits = get_cell(amount).replace(|symbol: char| !symbol.is_ascii_digit(), "");
             let amounts = [
@@ -115,28 +122,38 @@ impl<'a> Comparison<'a> {
     }
 }
 
-/// Fails if a row that `plan` would pay may be paid by another list with its id or its date, unless
-/// `repeated_lists` names the latest such list.
+/// Fails if a row of `list` at `row_indexes` may be paid by another list with its id or its date, unless
+/// `repeated_lists` names the latest such list. `declared_references` are those of the other rows, if these
+/// are about to be offered.
 pub(super) fn check_repeated_rows(
     paths: &OutputPaths,
-    plan: &Plan,
-    identity: &CsvIdentity,
+    (list, identity): (&PaymentList, &CsvIdentity),
+    row_indexes: &[usize],
+    declared_references: Option<&HashSet<String>>,
     repeated_lists: &[String],
 ) -> Result<()> {
-    let mut comparison = Comparison::new(&plan.list, identity);
+    let mut comparison = Comparison::new(list, identity, declared_references);
     let has_offered_references = identity.is_offered && !identity.has_derived_references;
+    let fold_original_id = |id: &str| fold_text(get_original_id(id));
     visit_results(paths, |path, results| {
         let has_same_date = results.date == identity.declaration.date;
         let is_related = match has_same_date {
-            // Offered rows have references that follow from their original list, which has their date.
-            true => !has_offered_references && results.list_id != escape_cell(&identity.id.0),
+            // Release 0.5.0 named no list, so only the references show which results are the original's.
+            true if results.list_id.is_empty() => {
+                declared_references.is_some() || !has_offered_references
+            }
+            // Offered references follow from the original list, so no two of its offers repeat a row.
+            true if has_offered_references || declared_references.is_some() => {
+                fold_original_id(&results.list_id) != fold_original_id(&identity.id.0)
+            }
+            true => results.list_id != escape_cell(&identity.id.0),
             false => results.has_id_of(identity),
         };
         if !is_related {
             return Ok(());
         }
         if comparison.other_lists.is_empty() {
-            comparison.index_rows(plan);
+            comparison.index_rows(row_indexes);
         }
         comparison.compare_results(path, results)
     })?;
@@ -144,7 +161,7 @@ pub(super) fn check_repeated_rows(
     let is_named = |name: &str| repeated_lists.iter().any(|own| fold_text(own) == fold_text(name));
     let mut lines = BTreeMap::new();
     for (row_index, list_index) in repeats {
-        let ((name, path), line) = (&other_lists[list_index], plan.list.rows[row_index].line);
+        let ((name, path), line) = (&other_lists[list_index], list.rows[row_index].line);
         if !is_named(name) {
             lines
                 .entry(name)
@@ -153,7 +170,7 @@ pub(super) fn check_repeated_rows(
     }
     if !lines.is_empty() {
         bail!(
-            "it is a new list, but another list with its id or its date may have paid equal rows. To continue that list, restore its id and date. Only if all equal rows are further payments, pass each option:{}",
+            "another list with its id or its date may have paid equal rows. To continue that list, restore its id and date. Only if all equal rows are further payments, pass each option:{}",
             String::from_iter(lines.into_values())
         );
     }

@@ -92,6 +92,15 @@ pub fn format_added_id(identity: &CsvIdentity) -> String {
     format!("{}-added", identity.id.0)
 }
 
+/// Returns `id` without the suffixes of [`format_unpaid_id`] and [`format_added_id`].
+pub fn get_original_id(id: &str) -> &str {
+    let unpaid_stem = || {
+        let (stem, suffix) = id.rsplit_once("-unpaid-")?;
+        suffix.bytes().all(|byte| byte.is_ascii_hexdigit()).then_some(stem)
+    };
+    id.strip_suffix("-added").or_else(unpaid_stem).map_or(id, get_original_id)
+}
+
 /// Writes a payment file of `rows` with the list id `id`. Each row has a reference that every copy and
 /// correction shares, and the cells are encoded so that a spreadsheet changes none.
 pub fn write_offered_rows(

@@ -13,14 +13,14 @@ use crate::spreadsheet::escape_cell;
 /// How many ends of the declared rows are tried, after the last known row and before the file's end.
 const PREFIX_COUNT: usize = 32;
 
-/// Returns the rows without which `list` is the declared one, if it finds such a set. The declaration
+/// Returns the declared rows of `list` and the added ones, if it finds such a partition. The declaration
 /// confirms each guess, among them the rows whose `reported_references` the results show.
 pub(crate) async fn find_added_rows(
     ledger: &impl Ledger,
     list: &PaymentList,
     identity: &CsvIdentity,
     reported_references: &HashSet<String>,
-) -> Result<Vec<OfferedRow>, ClientError> {
+) -> Result<(Vec<OfferedRow>, Vec<OfferedRow>), ClientError> {
     let (bank, row_count) = (list.get_bank(), list.rows.len());
     let secrets = list_secrets(ledger, bank, identity).await?;
     for &secret in &secrets {
@@ -55,13 +55,11 @@ pub(crate) async fn find_added_rows(
             statuses.iter().position(|own| matches!(own, PaymentStatus::Settled(_)))
         {
             let rows = references.into_iter().enumerate();
-            let added_rows = rows.filter(|&(row_index, _)| !guesses[index][row_index]);
-            return Ok(added_rows
-                .map(|(index, reference)| OfferedRow { index, reference })
-                .collect());
+            let rows = rows.map(|(index, reference)| OfferedRow { index, reference });
+            return Ok(rows.partition(|row| guesses[index][row.index]));
         }
     }
-    Ok(Vec::new())
+    Ok(Default::default())
 }
 
 /// Returns whether the record is of the row's own content.

@@ -14,18 +14,21 @@ use crate::list::{CsvIdentity, PaymentList, Row, Source, hide_reference};
 /// The list's id and date are declared with other rows.
 #[derive(Debug, thiserror::Error)]
 #[error(
-    "list {id:?} of {date} has already run with other rows{}. To continue it, run the unedited file, and correct rejected rows in FILE.unpaid.csv. Use a new list id only if all these rows are further payments",
+    "list {id:?} of {date} has already run with other rows{}. To continue it, run the unedited file, and correct rejected rows in {unpaid_path}. Use a new list id only if all these rows are further payments",
     if *has_derived_references { ", or with another spelling of its id" } else { "" }
 )]
 pub(crate) struct EditedList {
     id: String,
     date: Date,
     has_derived_references: bool,
+    pub unpaid_path: String,
 }
 
 fn describe_conflict(identity: &CsvIdentity) -> anyhow::Error {
     let &CsvIdentity { ref id, ref declaration, has_derived_references, .. } = identity;
-    EditedList { id: id.0.clone(), date: declaration.date, has_derived_references }.into()
+    let unpaid_path = "FILE.unpaid.csv".into();
+    EditedList { id: id.0.clone(), date: declaration.date, has_derived_references, unpaid_path }
+        .into()
 }
 
 fn describe_mismatch(identity: &CsvIdentity) -> anyhow::Error {

@@ -6,17 +6,22 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, ContentRule, ContentTag, DAY, Date, Digest, EntryPosition, ListDeclaration,
-    MAX_REFERENCE_WINDOW, Operation, PaymentStatus, StatusSubject, hash_value,
+    BankId, DAY, Date, Digest, EntryPosition, ListDeclaration, MAX_REFERENCE_WINDOW, Operation,
+    PaymentStatus, StatusSubject, hash_value,
 };
 
 use super::Ledger;
-use crate::list::CsvIdentity;
+use super::added_rows::has_own_record;
+use super::unpaid_rows::has_date_of_row;
+use crate::list::{CsvIdentity, PaymentList};
 
 /// The first query covers the default lifetime and the first expired day.
 const FIRST_DAY_COUNT: i16 = 9;
 /// The longest lifetime, with the days that it begins and ends in.
 const MAX_DAY_COUNT: i16 = (MAX_REFERENCE_WINDOW / DAY) as i16 + 2;
+
+/// How many payments [`has_own_verdict`] fetches at most.
+const MAX_FETCH_COUNT: usize = 256;
 
 /// The id has a declaration or a refusal with `other_date`.
 #[derive(Debug, thiserror::Error)]
@@ -36,15 +41,37 @@ fn derive_refusal_id(identity: &CsvIdentity) -> Digest {
     hash_value("refused-list", &identity.declaration.list_id)
 }
 
-/// Creates a declaration that matches no list's rows.
+/// Creates a declaration of the list's rows under another `list_id` or `date`.
 async fn create_probe(
     ledger: &impl Ledger,
     bank: BankId,
+    identity: &CsvIdentity,
     list_id: Digest,
     date: Date,
 ) -> Result<ListDeclaration, ClientError> {
-    let rows = ContentTag { rule: ContentRule::LIST_ROWS, digest: Digest::default() };
+    let rows = identity.declaration.rows;
     ledger.encrypt_declaration(bank, ListDeclaration { list_id, date, rows }).await
+}
+
+/// Returns whether `statuses` show a row that `list` itself has sent after `declared_at`. An own
+/// reference also has the status that the list of another date gave it.
+pub(super) async fn has_own_verdict(
+    ledger: &impl Ledger,
+    list: &PaymentList,
+    identity: &CsvIdentity,
+    statuses: &[PaymentStatus],
+    declared_at: EntryPosition,
+) -> Result<bool, ClientError> {
+    let records = list.rows.iter().zip(statuses).filter(|(_, status)| has_own_record(status));
+    let positions = records.filter_map(|(row, status)| Some((row, status.get_position()?)));
+    let positions = positions.filter(|&(_, position)| position > declared_at);
+    for (row, position) in Vec::from_iter(positions.take(MAX_FETCH_COUNT)) {
+        // The content of a derived reference includes the date.
+        if identity.has_derived_references || has_date_of_row(ledger, position, row).await? {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Finds what forbids a list that has paid nothing. Of two lists that were declared at the same time,
@@ -71,7 +98,9 @@ pub(crate) async fn find_reused_id(
         let keys = list_ids.iter().flat_map(|&id| dates.iter().map(move |&date| (id, date)));
         let (keys, mut subjects) = (Vec::from_iter(keys.filter(is_relevant)), Vec::new());
         for &(list_id, date) in &keys {
-            subjects.push(StatusSubject::List(create_probe(ledger, bank, list_id, date).await?));
+            subjects.push(StatusSubject::List(
+                create_probe(ledger, bank, identity, list_id, date).await?,
+            ));
         }
         let min_height = declared_at.map_or(0, |position| position.height);
         let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
@@ -83,6 +112,8 @@ pub(crate) async fn find_reused_id(
                 PaymentStatus::Unused => {}
                 PaymentStatus::Expired => directions.retain(|&sign| sign > 0),
                 PaymentStatus::Postdated => directions.retain(|&sign| sign < 0),
+                // A refusal with other rows has paid nothing, and is no copy of this list.
+                PaymentStatus::Conflict { .. } if is_refusal && other_date != own_date => {}
                 _ if is_later && !is_refusal => {}
                 _ => {
                     let id = identity.id.0.clone();
@@ -103,7 +134,7 @@ pub(crate) async fn record_refusal(
     identity: &CsvIdentity,
 ) -> Result<(), ClientError> {
     let date = identity.declaration.date;
-    let marker = create_probe(ledger, bank, derive_refusal_id(identity), date).await?;
+    let marker = create_probe(ledger, bank, identity, derive_refusal_id(identity), date).await?;
     let request = ledger.sign_request(Operation::DeclareList(marker.into()), String::new()).await?;
     // The list is refused whatever the answer is, and each rerun records that again.
     ledger.submit_request(request).await;

@@ -13,7 +13,7 @@ use wulan_types::{BankId, ListDeclaration, PaymentStatus, Rejection, StatusSubje
 use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
-use super::list_dates::{find_reused_id, record_refusal};
+use super::list_dates::{find_reused_id, has_own_verdict, record_refusal};
 use super::new_transactions::check_new_transactions;
 use super::payer::{Payer, Progress, StopReason};
 use super::unpaid_rows::list_unpaid_rows;
@@ -102,14 +102,16 @@ impl Plan {
     /// Fails if `list` is an edited or redated copy of a declared list, or is dated in the ledger's
     /// future. A real run calls [`crate::OutputFiles::read_plan`], which also acts on such a refusal.
     pub async fn read_statuses(ledger: &impl Ledger, list: PaymentList) -> Result<Self, RunError> {
-        Self::read_or_return_list(ledger, list).await.map_err(|refusal| refusal.0)
+        Self::read_or_return_list(ledger, list, |_| Ok(false)).await.map_err(|refusal| refusal.0)
     }
 
+    /// `has_old_run` tells whether release 0.5.0 has run the list's references.
     pub(crate) async fn read_or_return_list(
         ledger: &impl Ledger,
         mut list: PaymentList,
+        has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
-        match Self::read_results(ledger, &mut list).await {
+        match Self::read_results(ledger, &mut list, has_old_run).await {
             Ok((results, declaration)) => Ok(Self { list, results, declaration }),
             Err(error) => Err((error, list).into()),
         }
@@ -118,6 +120,7 @@ impl Plan {
     async fn read_results(
         ledger: &impl Ledger,
         list: &mut PaymentList,
+        has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
     ) -> Result<(Vec<RowResult>, Option<ListDeclaration>), RunError> {
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
@@ -131,15 +134,9 @@ impl Plan {
                 list.rows[index].line
             ))?;
         }
-        // Release 0.5.0 allowed an id with several dates, and a list that it began must be finished.
-        let has_started = |declared_at| {
-            statuses.iter().any(|own| has_own_record(own) && own.get_position() > Some(declared_at))
-        };
         let (declaration, declared_at) = match state {
             DeclarationState::Missing(declaration) => (Some(declaration), None),
-            DeclarationState::Recorded(position) if !has_started(position) => {
-                (None, Some(position))
-            }
+            DeclarationState::Recorded(position) => (None, Some(position)),
             DeclarationState::Expired(references) if !statuses.iter().any(has_own_record) => {
                 list.possible_references = references;
                 (None, None)
@@ -151,7 +148,17 @@ impl Plan {
             && let Some(error) =
                 find_reused_id(ledger, list.get_bank(), identity, declared_at).await?
         {
-            return Err(RunError::Other(error.into()));
+            // Release 0.5.0 allowed an id with several dates, and a list that it began must be finished.
+            let is_begun = match declared_at {
+                Some(position) => {
+                    has_own_verdict(ledger, list, identity, &statuses, position).await?
+                        || has_old_run(list)?
+                }
+                None => false,
+            };
+            if !is_begun {
+                return Err(RunError::Other(error.into()));
+            }
         }
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());

@@ -2,10 +2,10 @@
 
 use futures_util::{StreamExt, TryStreamExt, stream};
 use wulan_client::ClientError;
-use wulan_types::{Height, PaymentStatus};
+use wulan_types::{EntryPosition, Height, PaymentStatus};
 
 use super::{Ledger, RowResult, RowStatus};
-use crate::list::{CsvIdentity, PaymentList};
+use crate::list::{CsvIdentity, PaymentList, Row};
 
 /// A replica queues few reads of its disk.
 const FETCH_CONCURRENCY: usize = 16;
@@ -20,6 +20,17 @@ pub struct OfferedRow {
 /// A conflict is excluded, because the payment that holds its reference may be an edit of it.
 pub fn is_unpaid(result: &RowResult) -> bool {
     result.status == RowStatus::Rejected && !result.is_conflict()
+}
+
+/// Returns whether the payment at `position` is retained and has the date of `row`.
+pub(super) async fn has_date_of_row(
+    ledger: &impl Ledger,
+    position: EntryPosition,
+    row: &Row,
+) -> Result<bool, ClientError> {
+    let entry = ledger.fetch_payment(position).await?;
+    let transfer = entry.as_ref().and_then(|own| own.operation.get_referenced_transfer());
+    Ok(transfer.is_some_and(|own| own.terms.date == row.terms.date))
 }
 
 /// Lists the rows for the file of unpaid rows. The rejections are in blocks up to `min_height`.
@@ -50,9 +61,7 @@ pub(super) async fn list_unpaid_rows(
         let PaymentStatus::Rejected { position: Some(position), .. } = status else {
             return Ok(Some(OfferedRow { index, reference: row.reference.to_string() }));
         };
-        let entry = ledger.fetch_payment(position).await?;
-        let transfer = entry.as_ref().and_then(|own| own.operation.get_referenced_transfer());
-        let has_own_date = transfer.is_some_and(|own| own.terms.date == row.terms.date);
+        let has_own_date = has_date_of_row(ledger, position, row).await?;
         Ok::<_, ClientError>(has_own_date.then(|| create_successor(index)))
     });
     let offers: Vec<_> = stream::iter(offers).buffered(FETCH_CONCURRENCY).try_collect().await?;

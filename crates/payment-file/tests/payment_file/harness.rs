@@ -30,6 +30,7 @@ pub struct Harness {
     /// The account of the creditor's agent in the account map.
     pub creditor_account: &'static str,
     pub repeated_lists: Vec<String>,
+    pub input_name: &'static str,
     directory: TempDir,
 }
 
@@ -46,6 +47,7 @@ impl Harness {
             ignored_column: "note",
             creditor_account: "1-1",
             repeated_lists: Vec::new(),
+            input_name: "input",
             directory,
         }
     }
@@ -57,6 +59,17 @@ impl Harness {
     /// Reads the file whose name is that of the input, then `suffix`.
     pub fn read_output(&self, suffix: &str) -> Option<String> {
         fs::read_to_string(self.get_path(&format!("input.{suffix}"))).ok()
+    }
+
+    /// Makes the current results look like those that release 0.5.0 wrote on [`START_DATE`].
+    pub fn downgrade_results(&self) {
+        let (path, text) = (self.get_path("input.results.csv"), self.read_output("results.csv"));
+        let text = text.unwrap();
+        let lines = text.lines().map(|line| line.rsplitn(4, ',').last().unwrap().to_owned() + "\n");
+        fs::write(&path, String::from_iter(lines)).unwrap();
+        let noon = START_DATE.parse::<jiff::civil::Date>().unwrap().at(12, 0, 0, 0);
+        let time = noon.to_zoned(jiff::tz::TimeZone::system()).unwrap().timestamp();
+        fs::File::open(path).unwrap().set_modified(time.into()).unwrap();
     }
 
     pub fn read_message_settings(&self) -> anyhow::Result<(MessageRules, AccountMap)> {
@@ -91,11 +104,11 @@ impl Harness {
         text: &str,
         interrupt: impl Future<Output = ()> + Send,
     ) -> Result<Report, RunError> {
-        let path = self.get_path("input");
+        let path = self.get_path(self.input_name);
         fs::write(&path, text).unwrap();
         archive_stale_outputs(&path)?;
         let (list, files) = (self.parse_text(text)?, OutputFiles::lock_path(&path, &|_| {}).await?);
-        let plan = files.read_plan(&self.ledger, list).await?;
+        let plan = files.read_plan(&self.ledger, list, &self.repeated_lists).await?;
         check_new_list(&path, &plan, &self.repeated_lists)?;
         files.archive_outdated_files(&plan)?;
         let report = plan.pay_rows(&self.ledger, interrupt, &|_| {}).await?;

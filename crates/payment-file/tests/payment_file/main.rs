@@ -7,6 +7,8 @@ mod harness;
 mod list_vectors;
 mod messages;
 mod model_ledger;
+mod offered_files;
+mod old_lists;
 mod outputs;
 mod padded_quotes;
 mod random_edits;

@@ -83,6 +83,23 @@ async fn a_refused_copy_stays_refused_after_the_first_date_has_expired() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_refusal_stops_a_further_date_only_if_the_rows_are_equal() {
+    for (last_remittance, is_paid) in [("week 2", false), ("week 3", true)] {
+        let harness = Harness::new();
+        let pay_list = async |date: &str, remittance: &str| {
+            let text = add_titles("weekly", &DERIVED.replace("wages", remittance));
+            create_terminal(&harness, &[0]).pay_text(&text.replace(START_DATE, date)).await
+        };
+        assert_eq!(pay_list(START_DATE, "week 1").await, "settled settled");
+        advance_days(&harness, 7).await;
+        assert!(pay_list("2027-01-17", "week 2").await.contains(DATE_ERROR));
+        advance_days(&harness, 7).await;
+        let result = pay_list("2027-01-24", last_remittance).await;
+        assert!(result.contains(if is_paid { "settled settled" } else { DATE_ERROR }), "{result}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_one_of_two_concurrent_dates_ever_pays() {
     let (first, text) = (Harness::new(), add_titles("wages", DERIVED));
     let copy = text.replace("list,wages", "list,Wages").replace(START_DATE, "2027-01-09");

@@ -14,7 +14,7 @@ use wulan_node::TerminationSignals;
 use wulan_payment_file::iso20022::{AccountMap, read_message};
 use wulan_payment_file::{
     AmountFormat, ClusterLedger, CsvOptions, ListOptions, OutputFiles, OutputPaths, PaymentList,
-    Plan, Progress, RunError, archive_stale_outputs, check_new_list, read_csv,
+    Plan, Progress, RunError, archive_stale_outputs, check_new_list, preview_plan, read_csv,
 };
 
 use crate::output::{Exit, Printer};
@@ -161,7 +161,7 @@ impl FileArguments {
         printer: Printer,
     ) -> Result<Exit, RunError> {
         if self.dry_run {
-            let plan = Plan::read_statuses(&ledger, list).await?;
+            let plan = preview_plan(&ledger, path, list).await?;
             let plan = self.check_plan(&ledger, path, plan).await?;
             return Ok(report::print_plan(
                 &plan.list,
@@ -195,7 +195,8 @@ impl FileArguments {
             }
             None => (OutputFiles::lock_path(path, &report_progress).await?, list),
         };
-        let plan = self.check_plan(&ledger, path, files.read_plan(&ledger, list).await?).await?;
+        let plan = files.read_plan(&ledger, list, &self.repeat_list).await?;
+        let plan = self.check_plan(&ledger, path, plan).await?;
         files.archive_outdated_files(&plan)?;
         let mut signals =
             TerminationSignals::install_handlers().context("cannot install the signal handlers")?;

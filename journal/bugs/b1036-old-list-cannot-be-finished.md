@@ -1,0 +1,10 @@
+# B1036: A list that 0.5.0 had run could not be run again
+
+- **Found by** a model that tested these fixes and had not written them.
+- **Symptom:** Under 0.5.0 one id ran on two days, and every row of the second list was rejected. Its rerun after the upgrade was refused for the reused id.
+  The refusal of an edit also told the operator to correct `FILE.unpaid.csv`, which the run had just moved to a numbered name.
+- **Cause:** Only a record in the ledger showed that 0.5.0 had begun a list, and the rejection of an own reference leaves none. The fix of B838 moves the unpaid rows before the input is read.
+- **Fix:** Results of 0.5.0 that have all the list's references show it too. They decide nothing about a row, which the ledger protects under those references. The refusal of an edit names the path that the list's unpaid rows have.
+- **Still open:** Without those results the list stays refused. In the ledger it looks like the later of two concurrent copies, which must not pay. Only a further request in every first run could tell them apart.
+- **Cost:** None for other lists.
+- **Test:** `a_list_whose_rows_0_5_0_saw_rejected_is_finished_beside_its_results`, `a_refused_edit_names_the_path_of_its_unpaid_rows`. `a_list_whose_rows_0_5_0_saw_rejected_is_finished_without_its_results` is expected to fail.
