@@ -67,6 +67,18 @@ impl MessageRun {
             PaymentKind::Return => original.check_return(&entry.operation, position),
         }
         .map(|()| false);
+        // The payee's agent may have moved to another bank since this bank paid it.
+        let bank = self.service.terminal.get_bank();
+        if result.is_err()
+            && kind == PaymentKind::Transfer
+            && original.has_payee_agent()
+            && entry.classify_row().is_some()
+            && entry.operation.get_transfer().is_some_and(|(from, ..)| from.bank == bank)
+            && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
+            && let Some(confirmed) = original.confirm_payee_agent(&receipt)
+        {
+            result = confirmed.check_transfer(&entry.operation, position).map(|()| false);
+        }
         if result.is_ok()
             && entry.classify_row().is_some()
             && original.needs_remittance(&entry.operation)

@@ -15,6 +15,12 @@ use super::originals::{Miss, PaymentKind};
 use super::run::Attempt;
 use super::{MessageRun, create_pending_status};
 
+/// Returns whether `result` is that of a [`Row::create_unpayable`].
+fn is_own_rejection(result: &RowResult) -> bool {
+    result.status == RowStatus::Rejected
+        && result.code == Some(Code::Rejection(Rejection::SameAccount))
+}
+
 impl MessageRun {
     async fn submit_row(&self, row: &Row) -> Result<RowResult> {
         if self.times.is_some_and(|times| times.may_have_unrecorded_verdict(row)) {
@@ -39,8 +45,18 @@ impl MessageRun {
     /// Returns the transaction's fault, unless the ledger has another result for one of its references.
     pub(super) async fn reject_payment(
         &self,
-        InvalidTransaction { fault, rows, needs_record }: InvalidTransaction,
+        InvalidTransaction { fault, rows, needs_record, has_derived_reference }: InvalidTransaction,
     ) -> Result<TransactionStatus> {
+        // A copy can settle under a reference that `rows` lacks, so neither a new record nor a conflict is final.
+        if needs_record && has_derived_reference {
+            return Ok(match self.find_recorded_result(&rows).await? {
+                Some(result) if is_own_rejection(&result) => {
+                    TransactionStatus::from_fault(StatusCode::Rejected, fault)
+                }
+                Some(result) if !result.is_conflict() => TransactionStatus::from_result(&result),
+                _ => TransactionStatus::from_fault(StatusCode::Pending, fault),
+            });
+        }
         // A request shows the record of its own reference only, and a return's may have just expired.
         if !rows.is_empty()
             && (!needs_record || rows.len() > 1 || self.kind == MessageKind::Return)
@@ -51,9 +67,7 @@ impl MessageRun {
         }
         for row in rows.iter().filter(|_| needs_record) {
             let result = self.submit_row(row).await?;
-            let is_own_rejection = result.status == RowStatus::Rejected
-                && result.code == Some(Code::Rejection(Rejection::SameAccount));
-            if !is_own_rejection {
+            if !is_own_rejection(&result) {
                 return Ok(TransactionStatus::from_result(&result));
             }
         }
@@ -61,7 +75,6 @@ impl MessageRun {
     }
 
     pub(super) async fn pay_return(&self, instruction: &ReturnInstruction) -> Result<Attempt> {
-        let rows = vec![instruction.create_unpayable_row()];
         let fault = match self.find_row(instruction.get_original(), PaymentKind::Transfer).await? {
             Ok((credit, _)) if credit.get_reservation_position().is_some() => {
                 let cause = "the original is still reserved; decline it with a pacs.002";
@@ -76,6 +89,7 @@ impl MessageRun {
             }
             Err(Miss::OtherEntry(fault)) => fault,
             Err(miss) => {
+                let rows = [instruction.create_unpayable_row()];
                 return Ok(Ok(match self.find_recorded_result(&rows).await? {
                     // The other payment's record may have expired, which frees the reference.
                     Some(result) if !result.is_conflict() => {
@@ -85,6 +99,6 @@ impl MessageRun {
                 }));
             }
         };
-        Ok(Err(InvalidTransaction { fault, rows, needs_record: true }))
+        Ok(Err(instruction.create_rejection(fault)))
     }
 }

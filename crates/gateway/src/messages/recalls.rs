@@ -4,6 +4,7 @@
 //! a recorded rejection is final.
 
 use anyhow::{Result, bail};
+use futures_util::future::try_join_all;
 use wulan_payment_file::iso20022::fault::{DUPLICATE, FORBIDDEN_ELEMENT, Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{RecallMessage, StatusCode, TransactionStatus};
 use wulan_payment_file::{Answer, Claim, Derivation, Ledger, RowResult, RowStatus};
@@ -135,23 +136,25 @@ impl MessageRun {
         if let Claim::Reference(reference) = derivation.read_claim(&self.ledger, 0).await? {
             return Ok(Ok(reference));
         }
-        // Release 0.5.0 has made no claim for what it delivered.
-        match self
-            .submit_recall(message, route, derivation.get_own_reference(), Purpose::Probe)
-            .await?
-        {
-            RecallRecord::Delivered => return Ok(Err(DELIVERED)),
-            RecallRecord::Unknown(status) => return Ok(Err(status)),
-            RecallRecord::Other(height) => {
-                if let Claim::Reference(reference) =
-                    derivation.read_claim(&self.ledger, height).await?
-                {
-                    return Ok(Ok(reference));
-                } else if !derivation.is_claimed_elsewhere(&self.ledger, height).await? {
-                    return Ok(Err(create_duplicate_status()));
+        // Release 0.5.0 has made no claim for what it delivered, under any name of the original.
+        let probes = (derivation.get_references().iter())
+            .map(|reference| self.submit_recall(message, route, reference, Purpose::Probe));
+        let records = try_join_all(Vec::from_iter(probes)).await?;
+        for (index, record) in records.into_iter().enumerate() {
+            match record {
+                RecallRecord::Delivered => return Ok(Err(DELIVERED)),
+                RecallRecord::Unknown(status) => return Ok(Err(status)),
+                RecallRecord::Other(height) => {
+                    if let Claim::Reference(reference) =
+                        derivation.read_claim(&self.ledger, height).await?
+                    {
+                        return Ok(Ok(reference));
+                    } else if !derivation.is_claimed_elsewhere(&self.ledger, index, height).await? {
+                        return Ok(Err(create_duplicate_status()));
+                    }
                 }
+                RecallRecord::Undelivered => {}
             }
-            RecallRecord::Undelivered => {}
         }
         Ok(match derivation.claim_reference(&self.ledger).await {
             Ok(reference) => Ok(reference),

@@ -12,7 +12,7 @@ use super::record::{Field, Record};
 pub const INSTRUCTION_AGENTS: [&str; 2] = ["InstgAgt", "InstdAgt"];
 const MEMBER_ID_PATH: &str = "/FinInstnId/ClrSysMmbId/MmbId";
 
-#[derive(Clone)]
+#[derive(Debug, Clone, Eq)]
 pub enum Agent {
     /// The map or the directory has its BIC or its clearing member id.
     Mapped(AccountId),
@@ -81,6 +81,11 @@ pub fn find_agent(record: &Record, path: &str, account_map: &AccountMap) -> Resu
         (None, None, Some(bic)) => Agent::UnmappedBic(bic),
         (None, None, None) => Agent::WithoutBic(record.list_fields(&prefix)),
     }))
+}
+
+/// Returns the agent at `path` as it is written, which no change of the directory affects.
+pub fn find_unresolved_agent(record: &Record, path: &str) -> Option<Agent> {
+    find_agent(record, path, &AccountMap::default()).ok()?
 }
 
 /// Returns whether the element at `path` is ambiguous, or has an identifier of another bank than `bank`.

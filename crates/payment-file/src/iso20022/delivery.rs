@@ -1,6 +1,6 @@
 //! Reads any message that a bank's hub sends. Unlike a file, each of its transactions stands alone.
 
-use std::collections::hash_map::{Entry, HashMap};
+use std::collections::{HashMap, HashSet};
 use std::io::Cursor;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -12,7 +12,9 @@ use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{TransactionIds, check_spelling, list_possible_references, read_ids};
+use super::references::{
+    TransactionIds, check_spelling, has_derived_reference, list_possible_references, read_ids,
+};
 use super::returns::{ReturnInstruction, separate_instructions};
 use super::status_report::{ReportedMessage, TransactionStatus};
 use super::terms::{convert_return_terms, find_stated_date, has_zone_fault};
@@ -55,6 +57,9 @@ pub struct InvalidTransaction {
     pub rows: Vec<Row>,
     /// Whether the same transaction may be valid later or elsewhere, so that only the ledger can reject it.
     pub needs_record: bool,
+    /// Whether it is a return without `RtrId`. Its credit and the claims then decide the reference of a
+    /// copy, which `rows` may lack.
+    pub has_derived_reference: bool,
 }
 
 /// What the answer to a message repeats of it.
@@ -107,26 +112,26 @@ fn check_count(count: usize) -> Result<()> {
 
 fn create_rejection(error: &anyhow::Error) -> Instruction {
     let fault = Fault::from_error(error, INVALID_FORMAT);
-    Instruction::Reject(InvalidTransaction { fault, rows: Vec::new(), needs_record: false })
+    Instruction::Reject(InvalidTransaction {
+        fault,
+        rows: Vec::new(),
+        needs_record: false,
+        has_derived_reference: false,
+    })
 }
 
-/// Rejects a second return of one credit without `RtrId`, which would share the first one's movement.
+/// Rejects a second, equal return of one credit without `RtrId`, which would share the first one's
+/// movement. Between returns with different content, only the ledger's claim can decide.
 fn separate_returns(instructions: &mut [Instruction]) {
-    let mut first_terms = HashMap::new();
+    let mut keys = HashSet::new();
     for instruction in instructions.iter_mut() {
         let Instruction::Return(own) = instruction else { continue };
         let Some(name) = own.find_credit_name() else { continue };
-        let row = own.create_unpayable_row();
-        match first_terms.entry(name) {
-            Entry::Vacant(entry) => _ = entry.insert(row.terms.content_tag),
-            Entry::Occupied(first) => {
-                let message = "an earlier transaction of the message returns the same credit; give each an RtrId";
-                // One with other content may have been the first to arrive in an earlier delivery.
-                let rows = Vec::from_iter((*first.get() != row.terms.content_tag).then_some(row));
-                let fault = Fault::new(DUPLICATE, message);
-                *instruction =
-                    Instruction::Reject(InvalidTransaction { fault, rows, needs_record: false });
-            }
+        let content_tag = own.create_unpayable_row().terms.content_tag;
+        if !keys.insert((name, content_tag.map(|tag| tag.digest))) {
+            let message =
+                "an earlier transaction of the message returns the same credit; give each an RtrId";
+            *instruction = create_rejection(&Fault::new(DUPLICATE, message).into());
         }
     }
     separate_instructions(instructions.iter_mut().filter_map(|instruction| match instruction {
@@ -206,15 +211,16 @@ impl DeliveryReader<'_> {
         })?;
         separate_returns(&mut instructions);
         for (instruction, fault) in instructions.iter_mut().zip(identity.fault.iter().cycle()) {
-            let row = match instruction {
-                Instruction::Pay(row) => {
-                    Row::create_unpayable(self.bank, row.reference.clone(), row.terms)
-                }
-                Instruction::Return(own) => own.create_unpayable_row(),
+            let invalid = match instruction {
+                Instruction::Pay(row) => InvalidTransaction {
+                    fault: fault.clone(),
+                    rows: vec![Row::create_unpayable(self.bank, row.reference.clone(), row.terms)],
+                    needs_record: true,
+                    has_derived_reference: false,
+                },
+                Instruction::Return(own) => own.create_rejection(fault.clone()),
                 Instruction::Followup(_) | Instruction::Reject(_) => continue,
             };
-            let invalid =
-                InvalidTransaction { fault: fault.clone(), rows: vec![row], needs_record: true };
             *instruction = Instruction::Reject(invalid);
         }
         let (id, definition, digest) = (identity.id, identity.definition, identity.digest);
@@ -257,7 +263,8 @@ impl DeliveryReader<'_> {
             || has_zone_fault(records, &self.rules.time_zone)
             || check_spelling(kind, record).is_err();
         let needs_record = needs_record && !rows.is_empty();
-        Instruction::Reject(InvalidTransaction { fault, rows, needs_record })
+        let has_derived_reference = has_derived_reference(kind, record);
+        Instruction::Reject(InvalidTransaction { fault, rows, needs_record, has_derived_reference })
     }
 
     fn resolve_transaction(

@@ -109,17 +109,18 @@ impl DerivationInput {
         };
         let claimed = (kind_name, normalize_id(&self.message_id), payer_bank, identity);
         let is_shared = !self.has_position && self.kind != MessageKind::Recall;
-        let shared = positions.first().filter(|_| is_shared).map(|position| SharedReference {
-            claim: create_claim_reference(hash_value(
-                "bank-claim",
-                &(kind_name, &self.own_reference),
-            )),
-            payer_bank,
-            fallback: derive_reference(&self.message_id, None, &position.to_string()),
+        let shared = is_shared.then(|| SharedReference {
+            fallback: (positions.first())
+                .map(|position| derive_reference(&self.message_id, None, &position.to_string())),
         });
+        let references = self.list_references(name.as_ref(), &positions);
+        let create_bank_claim =
+            |reference| create_claim_reference(hash_value("bank-claim", &(kind_name, reference)));
         Derivation {
             account,
-            references: self.list_references(name.as_ref(), &positions),
+            bank_claims: references.iter().map(create_bank_claim).collect(),
+            references,
+            payer_bank,
             claim: create_claim_reference(hash_value("spelling-claim", &claimed)),
             content_tag: self.content_tag,
             shared,

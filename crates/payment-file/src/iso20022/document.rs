@@ -6,7 +6,7 @@ use std::io::Cursor;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{BankId, Currency, Operation, RecallKind, ReferencedTransfer};
 
-use super::agents::has_other_bank;
+use super::agents::{Agent, find_unresolved_agent, has_other_bank};
 use super::content::format_remittance;
 use super::elements::check_elements;
 use super::kind::MessageKind;
@@ -171,6 +171,8 @@ impl Document {
                     .is_ok_and(|own| own.is_some_and(derives_reference)))
             && Original::parse_record(transaction, "OrgnlClrSysRef", currency).is_ok_and(|own| {
                 own.position.is_some() == has_position
+                    // The hub could take the returning bank's own id for that of another payment.
+                    && (credit.get_reference().is_some() || own.get_transaction_id().is_none())
                     && own.check_transfer(credit, position).is_ok()
             })
     }
@@ -204,6 +206,10 @@ impl Document {
 
     pub(super) fn read_ids(&self) -> TransactionIds {
         read_ids(self.kind, &self.transaction)
+    }
+
+    pub(super) fn find_creditor_agent(&self) -> Option<Agent> {
+        find_unresolved_agent(&self.transaction, "CdtrAgt")
     }
 
     /// Returns the text that a statement shows.

@@ -8,7 +8,7 @@ use wulan_types::{
     AccountId, BankId, ContentTag, DAY, MAX_REMITTANCE_BYTES, Micros, RecallKind, ReturnReason,
 };
 
-use super::agents::{Agent, find_agent, find_agent_account};
+use super::agents::{Agent, find_agent, find_agent_account, find_unresolved_agent};
 use super::content::compute_content_tag;
 use super::document::{DocumentBuilder, GROUP_NAMES};
 use super::fault::{
@@ -191,6 +191,14 @@ impl<'a> FollowupReader<'a> {
             _ => self.find_original_bank(record, PAYER_PATH)?,
         };
         original.payee_bank = self.find_account(&[(record, PAYEE_PATH)]).map(|own| own.bank);
+        // A pacs.002 moves money, so its agents must match in any case.
+        if self.kind != MessageKind::Status {
+            let payer = find_unresolved_agent(record, PAYER_PATH);
+            original.agents = [
+                payer.filter(|_| self.kind != MessageKind::Recall),
+                find_unresolved_agent(record, PAYEE_PATH),
+            ];
+        }
         Ok(original)
     }
 
@@ -200,7 +208,7 @@ impl<'a> FollowupReader<'a> {
         if original.position.is_none() {
             original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }
-        original.payee_bank = Some(self.bank);
+        (original.payee_bank, original.agents[1]) = (Some(self.bank), None);
         Ok(original)
     }
 
@@ -229,6 +237,7 @@ impl<'a> FollowupReader<'a> {
         } else if (original.payer_bank, original.payee_bank) == (None, Some(self.bank)) {
             original = self.parse_credit(record)?;
         }
+        original.may_name_return = kind.is_none() && original.position.is_none();
         Ok(Followup::Enquiry { original, kind })
     }
 

@@ -8,6 +8,7 @@ use wulan_types::{BankId, Currency, EntryPosition, Operation, Receipt, Reference
 
 use super::Document;
 use super::MAX_ID_CHARACTERS;
+use super::agents::Agent;
 use super::fault::{Fault, MISSING_ELEMENT, UNKNOWN_ORIGINAL, WithCode};
 use super::record::Record;
 use super::references::{is_absent_id, list_id_spellings, normalize_id};
@@ -22,6 +23,11 @@ pub struct Original {
     pub position: Option<EntryPosition>,
     pub payer_bank: Option<BankId>,
     pub payee_bank: Option<BankId>,
+    /// The stated agents from which today's directory has given `payer_bank` and `payee_bank`. The
+    /// payment may have been made under another directory.
+    pub(super) agents: [Option<Agent>; 2],
+    /// Whether `OrgnlTxId` may be the `RtrId` of a return of the payment with this UETR.
+    pub(super) may_name_return: bool,
     /// Those of [`ID_PATHS`], as they are written.
     ids: [Option<Box<str>>; 4],
     /// Those of [`AMOUNT_PATHS`].
@@ -30,6 +36,10 @@ pub struct Original {
 
 fn is_same_id(left: &str, right: &str) -> bool {
     normalize_id(left) == normalize_id(right)
+}
+
+fn parse_document(receipt: &Receipt) -> Option<Document> {
+    Document::parse_remittance(receipt.remittance.as_ref()?.get_text()?).ok()
 }
 
 impl Original {
@@ -43,6 +53,8 @@ impl Original {
             position: record.find_text(position_path)?.and_then(|text| text.parse().ok()),
             payer_bank: None,
             payee_bank: None,
+            agents: Default::default(),
+            may_name_return: false,
             ids: Default::default(),
             // One in another currency is not the ledger's amount.
             amounts: AMOUNT_PATHS.map(|path| record.find_amount(path, currency).ok().flatten()),
@@ -113,10 +125,24 @@ impl Original {
         self.amounts.iter().flatten().all(|&own| own == amount)
     }
 
+    pub fn has_payee_agent(&self) -> bool {
+        self.agents[1].is_some()
+    }
+
+    /// Returns this original without its payee's bank, if the message of `receipt` has the same `CdtrAgt`.
+    pub fn confirm_payee_agent(&self, receipt: &Receipt) -> Option<Self> {
+        let agent = parse_document(receipt)?.find_creditor_agent()?;
+        (self.agents[1] == Some(agent)).then(|| Self { payee_bank: None, ..self.clone() })
+    }
+
     fn check_banks(&self, payer_bank: BankId, payee_bank: BankId) -> Result<()> {
+        // A position with a matching id identifies the payment, even if an agent has moved to another bank.
+        let is_identified = self.position.is_some() && self.ids[2..] != [None, None];
+        let is_match = |side: usize, stated: Option<BankId>, actual| {
+            stated.is_none_or(|own| own == actual) || (is_identified && self.agents[side].is_some())
+        };
         ensure!(
-            self.payer_bank.is_none_or(|own| own == payer_bank)
-                && self.payee_bank.is_none_or(|own| own == payee_bank),
+            is_match(0, self.payer_bank, payer_bank) && is_match(1, self.payee_bank, payee_bank),
             "it is from bank {payer_bank} to bank {payee_bank}, which does not match the agents"
         );
         Ok(())
@@ -143,8 +169,10 @@ impl Original {
         self.check_uetr(operation.get_reference())?;
         let reference = operation.get_reference().map_or("", Reference::as_str);
         // A longer reference is a UETR, and only the remittance has the `TxId` beside it.
+        // A transfer without a reference has no id to contradict.
         ensure!(
-            reference.chars().count() > MAX_ID_CHARACTERS
+            reference.is_empty()
+                || reference.chars().count() > MAX_ID_CHARACTERS
                 || self.get_transaction_id().is_none_or(|id| is_same_id(id, reference)),
             "its reference {reference:?} does not match OrgnlTxId"
         );
@@ -199,18 +227,19 @@ impl Original {
 
     /// Fails if the remittance of `receipt` is a message with other ids. Returns whether it is a message.
     pub fn check_remittance(&self, receipt: &Receipt) -> Result<bool> {
-        let text = receipt.remittance.as_ref().and_then(|own| own.get_text());
-        let Some(document) = text.and_then(|text| Document::parse_remittance(text).ok()) else {
-            return Ok(false);
-        };
+        let Some(document) = parse_document(receipt) else { return Ok(false) };
         let reference = receipt.proof.entry.operation.get_reference().map_or("", Reference::as_str);
         for ((path, stated), actual) in ID_PATHS[..3].iter().zip(&self.ids).zip(document.read_ids())
         {
             let Some(stated) = stated else { continue };
-            // Hubs fill the other ids with their own where the payment had none.
+            // Hubs fill in their own ids where the payment had none. Without a UETR, the `TxId` is the name.
+            let is_own_id = is_absent_id(&actual);
             let is_match = match *path {
-                "OrgnlTxId" => is_same_id(stated, reference),
-                _ => is_absent_id(&actual),
+                "OrgnlTxId" => {
+                    is_same_id(stated, reference)
+                        || (is_own_id && self.get_uetr().is_some() && !self.may_name_return)
+                }
+                _ => is_own_id,
             };
             ensure!(
                 is_match || is_same_id(stated, &actual),

@@ -115,6 +115,11 @@ fn find_own_id(kind: MessageKind, record: &Record) -> Option<&str> {
     (!is_absent_id(id)).then_some(id)
 }
 
+/// Returns whether a transaction, even an invalid one, is a return without `RtrId`.
+pub(super) fn has_derived_reference(kind: MessageKind, record: &Record) -> bool {
+    kind == MessageKind::Return && find_own_id(kind, record).is_none()
+}
+
 /// Fails unless `id` is in its normal spelling, under which a copy would pay again.
 pub(crate) fn check_id_spelling(id: &str) -> Result<()> {
     // Most ids need no allocation.

@@ -14,14 +14,14 @@ use wulan_types::{
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
 use super::content::format_remittance;
 use super::derivation::separate_equal_returns;
-use super::fault::{UNKNOWN_AGENT, WithCode};
+use super::fault::{Fault, UNKNOWN_AGENT, WithCode};
 use super::feed_scan::scan_feed;
 use super::group_header::{Transaction, read_transactions};
 use super::record::Record;
 use super::references::find_original_reference;
 use super::terms::convert_return_terms;
 use super::xml_reader::MessageReader;
-use super::{AccountMap, DerivationInput, MessageRules, Original, fill_cells};
+use super::{AccountMap, DerivationInput, InvalidTransaction, MessageRules, Original, fill_cells};
 use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
 use crate::payment::RECEIPT_CHUNK_LENGTH;
 use crate::{ClusterLedger, RunError};
@@ -120,6 +120,16 @@ impl ReturnInstruction {
     pub fn create_unpayable_row(&self) -> Row {
         let terms = PaymentTerms { date: self.rejection_date, ..self.terms };
         Row::create_unpayable(self.payee_bank, self.order.reference.clone(), terms)
+    }
+
+    /// Creates the rejection for a `fault` that another delivery of this return may not have.
+    pub fn create_rejection(&self, fault: Fault) -> InvalidTransaction {
+        InvalidTransaction {
+            fault,
+            rows: vec![self.create_unpayable_row()],
+            needs_record: true,
+            has_derived_reference: self.derivation_input.is_some(),
+        }
     }
 
     fn get_position(&self) -> Result<EntryPosition> {

@@ -28,6 +28,9 @@ pub struct Derivation {
     pub(crate) claim: Reference,
     /// Equal for the copies that differ only in how they name the original.
     pub(crate) content_tag: ContentTag,
+    /// For each of `references`, the record that states which bank's payment has it.
+    pub(crate) bank_claims: Vec<Reference>,
+    pub(crate) payer_bank: BankId,
     pub(crate) shared: Option<SharedReference>,
     /// An `RtrId` such as `NOTPROVIDED`, which release 0.4.0 took for the reference.
     pub(crate) placeholder: Option<Reference>,
@@ -36,11 +39,9 @@ pub struct Derivation {
 /// A reference without a position, which another bank's payment of the same name derives too.
 #[derive(Debug, Clone)]
 pub(crate) struct SharedReference {
-    /// Its record states which bank's payment has the reference.
-    pub claim: Reference,
-    pub payer_bank: BankId,
-    /// The reference of the position, for any other bank's.
-    pub fallback: Reference,
+    /// The reference of the position, if another bank's payment has the own one. `None` if the original
+    /// is not found.
+    pub fallback: Option<Reference>,
 }
 
 /// What the record of [`Derivation::claim`] states.
@@ -72,6 +73,11 @@ impl Derivation {
         &self.references[0]
     }
 
+    /// Returns the own reference, and then those of the other names of the original.
+    pub fn get_references(&self) -> &[Reference] {
+        &self.references
+    }
+
     /// An undated record outlasts the return window of any credit that exists.
     fn create_row(
         &self,
@@ -97,8 +103,8 @@ impl Derivation {
         )
     }
 
-    fn create_bank_claim(&self, shared: &SharedReference) -> Row {
-        self.create_row(&shared.claim, usize::from(shared.payer_bank) as u64 + 1, None)
+    fn create_bank_claim(&self, index: usize) -> Row {
+        self.create_row(&self.bank_claims[index], usize::from(self.payer_bank) as u64 + 1, None)
     }
 
     pub async fn read_claim(
@@ -118,14 +124,14 @@ impl Derivation {
         })
     }
 
-    /// Returns whether the own reference is claimed for another bank's payment.
+    /// Returns whether the reference at `index` of [`Self::get_references`] is claimed for another bank's payment.
     pub async fn is_claimed_elsewhere(
         &self,
         ledger: &impl Ledger,
+        index: usize,
         min_height: Height,
     ) -> Result<bool, ClientError> {
-        let Some(shared) = &self.shared else { return Ok(false) };
-        let subjects = [self.create_bank_claim(shared).create_subject()].into_iter();
+        let subjects = [self.create_bank_claim(index).create_subject()].into_iter();
         Ok(matches!(
             ledger.read_statuses(subjects, min_height).await?[0],
             PaymentStatus::Conflict { .. }
@@ -135,10 +141,9 @@ impl Derivation {
     /// Returns the reference of all copies, or the answer to a claim that has failed.
     pub async fn claim_reference(&self, ledger: &impl Ledger) -> Result<Reference, Answer> {
         let reference = match &self.shared {
-            Some(shared)
-                if submit_claim(ledger, self.create_bank_claim(shared)).await?.is_some() =>
-            {
-                &shared.fallback
+            Some(shared) if submit_claim(ledger, self.create_bank_claim(0)).await?.is_some() => {
+                let conflict = Answer::Inconclusive(Rejection::ContentNotComparable);
+                shared.fallback.as_ref().ok_or(conflict)?
             }
             _ => self.get_own_reference(),
         };
@@ -204,7 +209,7 @@ impl Derivation {
                         (_, false) => conflict,
                     }
                 }
-                _ if is_own && self.is_claimed_elsewhere(ledger, height).await? => continue,
+                _ if is_own && self.is_claimed_elsewhere(ledger, 0, height).await? => continue,
                 Some((entry, _)) if is_own && is_comparable(ledger, entry, row).await? => conflict,
                 Some(_) if !is_own => continue,
                 _ => create_incomparable_result(),

@@ -1,0 +1,153 @@
+"""The final status of a return, a recall or an enquiry has evidence in the ledger."""
+
+import concurrent.futures
+import re
+import time
+
+import pytest
+from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
+from iso_messages import BICS, create_uetr, format_agent
+from test_originals import (
+    ACCEPTANCE,
+    ANSWER,
+    ENQUIRY,
+    RECALL,
+    RECALL_ANSWER,
+    format_about,
+    format_ids,
+    format_payment,
+    format_return,
+    format_returns,
+    list_events,
+    settle_payment,
+)
+
+# No query shows that a gateway has the current directory.
+DIRECTORY_DELAY_S = 7
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory):
+    with run_hub_cluster(tmp_path_factory.mktemp("cluster"), 60) as cluster:
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def hubs(network):
+    return [Hub(url) for url in network.gateway_urls]
+
+
+def change_directory(network, directory, *options):
+    directory.mkdir()
+    network.submit_proposal(directory, "agents", *options)
+    time.sleep(DIRECTORY_DELAY_S)
+
+
+def test_a_return_without_an_id_gets_no_rejection_that_the_directory_can_change(
+    network, hubs, tmp_path
+):
+    for payer in (0, 2):
+        settle_payment(hubs, 10, "T-10", has_uetr=False, payer=payer)
+    returns = [format_return(format_ids(transaction="T-10"), payer=payer) for payer in (0, 2)]
+    message = format_returns(*returns).replace(BICS[2], "EEEEESMMXXX")
+    assert read_final_statuses(hubs[1], message) == ["ACSC", "PDNG RC01"]
+    change_directory(network, tmp_path / "add", "--set", "EEEEESMMXXX=2-8")
+    assert read_final_statuses(hubs[1], message) == ["ACSC", "ACSC"]
+
+
+def test_a_return_that_settled_under_another_name_is_not_rejected(network, hubs, tmp_path):
+    change_directory(network, tmp_path / "add", "--set", "FFFFESMMXXX=0-8")
+    position = settle_payment(hubs, 20)
+    messages = [
+        format_returns(format_return(ids)).replace(BICS[0], "FFFFESMMXXX")
+        for ids in (format_ids(number=20), format_ids(number=20, position=position))
+    ]
+    for message in messages:
+        assert read_final_statuses(hubs[1], message) == ["ACSC"]
+    change_directory(network, tmp_path / "remove", "--remove", "FFFFESMMXXX")
+    assert [hubs[1].read_statuses(own) for own in messages] == [["ACSC"], ["PDNG RC01"]]
+
+
+def test_the_second_part_of_a_return_is_rejected_only_after_the_first_has_settled(hubs):
+    parts = [format_return(format_ids(number=30), amount, payee=2) for amount in "12"]
+    with concurrent.futures.ThreadPoolExecutor() as executor:
+        payment = executor.submit(hubs[0].read_statuses, format_payment(30, payee=2))
+        hubs[2].find_event("reservation", create_uetr(30))
+        statuses = hubs[2].read_statuses(format_returns(*parts))
+        hubs[2].post_message(format_followup(ANSWER, 30, ACCEPTANCE, 0))
+        assert payment.result() == ["ACSC"]
+    assert [status.split()[0] for status in statuses] == ["PDNG", "PDNG"]
+    assert read_final_statuses(hubs[2], format_returns(parts[1])) == ["ACSC"]
+    assert read_final_statuses(hubs[2], format_returns(*parts)) == ["RJCT AM05", "ACSC"]
+
+
+def format_parties(payer, payee):
+    agents = format_agent("DbtrAgt", payer) + format_agent("CdtrAgt", payee)
+    return f"<OrgnlTxRef>{agents}</OrgnlTxRef>"
+
+
+def test_a_recall_answer_without_its_original_is_confirmed_only_if_it_is_delivered(hubs):
+    for number in range(40, 45):
+        ids = format_ids(transaction=f"T-{number}")
+        transactions = "".join(
+            f"<TxInfAndSts>{ids}{format_parties(payer, 1)}</TxInfAndSts>" for payer in (0, 2)
+        )
+        message = re.sub(
+            "<TxInfAndSts>.*</TxInfAndSts>", transactions, format_followup(RECALL_ANSWER, number)
+        )
+        statuses = hubs[1].read_statuses(message)
+        assert sorted(statuses) == ["ACTC", "PDNG AM05"]
+        assert hubs[1].read_statuses(message) == statuses
+        hubs[2 * statuses.index("ACTC")].find_event("recall-answer", f"T-{number}")
+
+
+def test_a_recall_without_a_claim_is_not_delivered_again_with_its_position(network, hubs):
+    position = settle_payment(hubs, 50)
+    # A return with the recall's message id derives the same reference, and its event shows that.
+    returns = format_returns(format_return(format_ids(number=50))).replace("M&amp;1", "F50")
+    assert read_final_statuses(hubs[1], returns) == ["ACSC"]
+    reference = hubs[0].find_event("return", create_uetr(50)).get("reference")
+    # Like a gateway of release 0.5.0, the command makes no claim.
+    options = ["--from", "0-5", "--to", "1-5", "--amount", 500, "--remittance", "duplicate"]
+    network.run_command("recall", *options, "--reference", reference)
+    message = format_about(RECALL, format_ids(number=50, position=position), number=50)
+    assert hubs[0].read_statuses(message) == ["PDNG AM05"]
+    assert len(list_events(hubs, 1, "recall", "", 51)) == 1
+
+
+def test_a_payment_is_found_after_its_payees_agent_has_moved(network, hubs, tmp_path):
+    change_directory(network, tmp_path / "add", "--set", "GGGGESMMXXX=1-8")
+    status = hubs[0].post_message(format_payment(60).replace(BICS[1], "GGGGESMMXXX"))[0]
+    position = status.findtext("{*}ClrSysRef")
+    change_directory(network, tmp_path / "move", "--set", "GGGGESMMXXX=2-9")
+    parties = format_parties(0, 1).replace(BICS[1], "GGGGESMMXXX")
+    for ids in (format_ids(number=60, position=position), format_ids(number=60)):
+        for definition, expected in [(ENQUIRY, "ACSC"), (RECALL, "ACTC")]:
+            message = format_about(definition, ids, parties, number=60)
+            assert hubs[0].read_statuses(message) == [expected]
+    other_payee = format_about(ENQUIRY, format_ids(number=60), format_parties(0, 2))
+    assert hubs[0].read_statuses(other_payee) == ["PDNG NOOR"]
+
+
+def test_a_return_may_state_its_own_transaction_id_for_a_credit_without_one(network, hubs):
+    position = settle_payment(hubs, 70)
+    network.run_command("transfer", "--from", "0-5", "--to", "1-7", "--amount", 100)
+    unnamed = hubs[1].find_event("payment", 'to="1-7"').get("position")
+    originals = [
+        format_ids(transaction="OWN", number=70, position=position),
+        format_ids(transaction="OWN", number=70),
+        format_ids(transaction="OWN", position=unnamed),
+    ]
+    returns = [format_return(ids, return_id=f"R7{index}") for index, ids in enumerate(originals)]
+    assert read_final_statuses(hubs[1], format_returns(*returns)) == ["ACSC"] * 3
+    # The id of a return that is not paid yet must not get the status of its credit.
+    enquiry = format_about(ENQUIRY, format_ids(transaction="R79", number=70))
+    assert hubs[0].read_statuses(enquiry) == ["PDNG NOOR"]
+
+
+@pytest.mark.xfail(strict=True, reason="B1034: the irregular spellings of an id have no bound")
+def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(network, hubs):
+    # Like release 0.5.0, the command pays the id as it is spelled.
+    options = ["--from", "0-5", "--to", "1-5", "--amount", 500, "--reference", "INV  80"]
+    network.run_command("transfer", *options)
+    assert hubs[0].read_statuses(format_payment(80, "INV 80", has_uetr=False)) != ["ACSC"]
