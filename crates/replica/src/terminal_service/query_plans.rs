@@ -88,7 +88,7 @@ impl TerminalService {
         query: Query,
     ) -> Result<(), Refusal> {
         require_service(inputs, &query)?;
-        let Some(Access { bank, .. }) = inputs.ledger.get_access(&query.terminal) else {
+        let Some(Access { bank, is_admin, .. }) = inputs.ledger.get_access(&query.terminal) else {
             let answer = self.answer_revoked_query(context, inputs, &query)?;
             return send_answer(context, inputs, connection, digest, answer);
         };
@@ -102,6 +102,10 @@ impl TerminalService {
         }
         let reader = Reader { bank, is_repeat: self.query_times.may_be_repeat(&query) };
         self.charge_query(context, connection, bank, &query)?;
+        // The queue would charge the bank for a list that is never built.
+        if !is_admin && matches!(query.kind, QueryKind::Table { .. }) {
+            return Err(Refusal::NotAuthorized);
+        }
         self.queries.push_query(AdmittedQuery { connection, digest, reader, query })?;
         context.actions.push(Action::AssignConnection { connection, reader });
         Ok(())

@@ -148,3 +148,22 @@ fn terminals_cannot_use_up_the_rate_of_their_banks_administration() {
     });
     assert_eq!(is_admitted, [false, true]);
 }
+
+#[test]
+fn lists_that_a_key_may_not_read_cost_its_bank_nothing() {
+    let mut fixture = Fixture::with_default_rates();
+    let terminal = fixture.cluster.create_signer("terminal", 3, 0).get_public_key();
+    let kind = QueryKind::Table { table: LedgerTable::Accounts, start: 0 };
+    let inputs = create_inputs(&fixture.executor, fixture.certified_height);
+    for created_at in (fixture.context.now..).take(400) {
+        let query = Query { terminal, created_at, kind: kind.clone() };
+        let (context, digest) = (&mut fixture.context, Digest::default());
+        fixture.terminal_service.handle_query(context, &inputs, 9, digest, query);
+    }
+    fixture.context.actions.clear();
+    fixture.submit_admin_queries(3, &kind, 1);
+    let is_answer = |action: &Action| {
+        matches!(action, Action::Reply { connection: 3, message: ServerMessage::Answer { .. } })
+    };
+    assert!(fixture.context.actions.iter().any(is_answer));
+}
