@@ -164,6 +164,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [The figures of release 0.3.0](release-0.3.0-figures.md)
 - [What the fixes of 0.4.0 cost](cost-of-0.4.0.md)
 - [The cost of release 0.5.0](cost-of-0.5.0.md)
+- [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
+- [Where the time goes](where-the-time-goes.md)
 - [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
 
 ## Replaced designs
