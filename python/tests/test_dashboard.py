@@ -101,8 +101,9 @@ def test_a_phone_shows_every_value_and_a_refresh_keeps_the_selection(page):
     time_label = page.locator("#throughput text", has_text="UTC").last
     expect(time_label).not_to_have_text(time_label.text_content())
     assert page.evaluate("getSelection().toString()") == "bank-0"
+    # A phone omits the cell of an event without a reason, such as the end of a warning.
     boxes = page.evaluate(
-        "[...document.querySelectorAll('td, svg text')]"
+        "[...document.querySelectorAll('td:not(#events .reason:empty), svg text')]"
         ".map((element) => element.getBoundingClientRect().toJSON())"
     )
     assert [
