@@ -15,7 +15,7 @@ The same check follows when only a restore has shown a key change. The offline c
 **Rejected.** Accepting what f + 1 archives serve, since one liar and one deceived archive are f + 1. Requiring current signers of each block, which would make old history unrestorable.
 
 **Cost.** A restore reads a `.blocks` file up to three times if no anchor is near. The first start reads about six ranges of each segment before the last key change.
-A real segment without a record of proof, with retired signers at its end and a gap above it, cannot be told from a forgery. It stays stored, but is `missing`.
+A real segment without a record of proof, with retired signers at its end and a gap above it, cannot be told from a forgery. It stays stored, but is `missing`, unless 0.5.0 had verified it (B1051).
 The inventory has a new field, which 0.5.0 ignores.
 
-**Tests.** `retired_keys::*` in the archive's tests. Of these, `real_segment_of_an_earlier_release_outlasts_a_gap_and_a_key_change` is expected to fail.
+**Tests.** `retired_keys::*` in the archive's tests. Of these, `restore_copies_a_real_segment_below_a_gap_and_a_key_change` is expected to fail.

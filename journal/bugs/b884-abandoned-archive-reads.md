@@ -8,6 +8,6 @@
 
 **Fix.** The replica names the member to the archive. Each member has at most four requests, and pays for one with the wait before its own next, at its share of the rate. A refusal costs nothing.
 
-**Cost.** The local socket has a new request, so an archive of 0.5.0 beside a newer replica serves no peer until it restarts. Each member's first request is not delayed, so the rate holds only on average.
+**Cost.** The local socket has a new request, which first broke archives of 0.5.0 (B1052). Each member's first request is not delayed, so the rate holds only on average.
 
 **Tests.** `abandoned_reads_are_bounded_and_delay_no_other_member` and `members_together_read_at_the_configured_rate`.

@@ -146,7 +146,8 @@ impl Archiver {
             report.damaged_files.extend(SEGMENT_FILES.map(|file| (file, cause.into())));
         }
         let is_damaged = |file| report.damaged_files.contains_key(&file);
-        let is_lost = proven_id.is_none() || SegmentFile::REQUIRED.into_iter().any(is_damaged);
+        let is_trusted = proven_id.is_some() || self.state.lock().is_inherited(&heights);
+        let is_lost = !is_trusted || SegmentFile::REQUIRED.into_iter().any(is_damaged);
         // Once a block is pruned, its `partial` payloads may exist nowhere.
         let is_retained = (1..=segment.last_height).contains(&self.state.lock().watermark);
         let completeness = (!is_lost).then(|| {
@@ -167,9 +168,11 @@ impl Archiver {
         self.record_inspection(segment, completeness);
         let mut state = self.state.lock();
         if is_forged {
-            state.inventory.proven_heights.remove(heights);
+            state.record_forgery(heights);
+        } else if !is_lost && proven_id.is_some() {
+            state.record_proof(heights);
         } else if !is_lost {
-            state.inventory.proven_heights.insert(heights);
+            state.unrefuted_heights.insert(heights);
         }
         match lacks_payloads {
             true => state.segments_without_payloads.insert(segment),
@@ -179,6 +182,9 @@ impl Archiver {
             true => _ = state.unreadable_since.remove(&segment),
             false => _ = state.unreadable_since.entry(segment).or_insert_with(Instant::now),
         }
+        drop(state);
+        self.compare_adjacent_segments(segment.first_height - 1);
+        self.compare_adjacent_segments(segment.last_height);
         let damaged_files = report.damaged_files.into_keys().collect();
         Ok(Inspection { completeness, damaged_files, unreadable_files })
     }

@@ -256,7 +256,7 @@ impl Archiver {
     fn update_assembler(&self, assembler: &mut Assembler) -> Result<()> {
         self.merge_key_history(&self.member.read_key_history()?)?;
         assembler.key_history = self.adopt_archived_changes(&assembler.key_history)?;
-        assembler.proven_heights = self.state.lock().inventory.proven_heights.clone();
+        assembler.proven_heights = self.state.lock().list_anchored_heights();
         Ok(())
     }
 
@@ -267,7 +267,7 @@ impl Archiver {
         let mut assembler = Assembler::new(self.member.get_replica_id(), key_history, local);
         let state = self.state.lock();
         assembler.own_archive = Some(self.store.clone());
-        assembler.proven_heights = state.inventory.proven_heights.clone();
+        assembler.proven_heights = state.list_anchored_heights();
         assembler.closed_height = state.last_height;
         Ok(assembler)
     }
@@ -276,7 +276,7 @@ impl Archiver {
 impl Service for Archiver {
     fn get_store(&self) -> io::Result<&ArchiveStore> {
         let state = self.state.lock();
-        let is_available = state.is_available() && state.diverged_height.is_none();
+        let is_available = state.is_available() && state.inventory.diverged_height.is_none();
         is_available.then_some(&self.store).ok_or(io::Error::other("the archive is unavailable"))
     }
 

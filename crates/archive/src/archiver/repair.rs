@@ -34,6 +34,8 @@ pub(super) struct RepairSchedule {
     finished_at: Instant,
     next_optional_pass_at: Instant,
     optional_interval: Duration,
+    /// Those of the latest call. A new loss need not wait for `next_optional_pass_at`.
+    optional_heights: HeightSet,
     /// The heights that waited for their upload at `pending_since`.
     pending_heights: HeightSet,
     pending_since: Instant,
@@ -50,6 +52,7 @@ impl RepairSchedule {
             finished_at: now,
             next_optional_pass_at: now,
             optional_interval: MIN_OPTIONAL_INTERVAL,
+            optional_heights: HeightSet::new(),
             pending_heights: HeightSet::new(),
             pending_since: now,
             error: None,
@@ -74,6 +77,11 @@ impl RepairSchedule {
         let (optional, mut skipped) =
             (state.list_optional_heights(), state.list_heights_to_upload());
         drop(state);
+        let previous = std::mem::replace(&mut self.optional_heights, optional.clone());
+        if !subtract_heights(optional.clone(), &previous).is_empty() {
+            (self.next_optional_pass_at, self.optional_interval) =
+                (started_at, MIN_OPTIONAL_INTERVAL);
+        }
         let new_losses = subtract_heights(incomplete.clone(), &(&skipped | &self.failed_heights));
         if started_at < self.next_pass_at
             && (new_losses.is_empty() || started_at < self.finished_at + MIN_RETRY_DELAY)
@@ -135,6 +143,7 @@ impl Archiver {
     ) -> Result<(Result<usize>, bool)> {
         self.compare_with_ledger(&self.member.open_history().unwrap_or_default())?;
         let mut assembler = self.create_local_assembler()?;
+        let anchored_heights = assembler.proven_heights.clone();
         let change_count = assembler.key_history.get_change_count();
         let catalogs = self.member.connect_to_peers(&assembler.key_history)?;
         assembler.peers = Peers::new(catalogs, self.member.get_identity().cluster_id, peer_timeout);
@@ -159,6 +168,10 @@ impl Archiver {
             drop(assembler);
             return self
                 .run_repair_round(&(heights | &self.list_heights_to_repair()), peer_timeout);
+        }
+        if !self.state.lock().inventory.inherited_heights.is_empty() {
+            let filled = subtract_heights(assembler.proven_heights.clone(), &anchored_heights);
+            results.push(self.prove_inherited_segments(&filled));
         }
         let result = results.into_iter().collect::<Result<()>>();
         Ok((result.map(|()| assembler.peers.count_usable_peers()), assembler.peers.has_slow_peer()))

@@ -108,24 +108,49 @@ impl Archiver {
         Ok(None)
     }
 
-    /// Checks by the footers alone that a later block proves the lowest unproven segment, and
-    /// otherwise leaves it to the repair. Returns whether there was one.
+    /// Checks the lowest unproven segment. Returns whether there was one.
     fn prove_next_segment(&self, assembler: &mut Assembler) -> Result<bool> {
-        let Some(run) = self.state.lock().list_unproven_heights().first().cloned() else {
-            return Ok(false);
-        };
-        let Some(segment) = self.find_recorded_segment(*run.start())? else { return Ok(true) };
-        self.height_locks.run_exclusively(segment.get_heights(), || {
+        let Some(height) = self.state.lock().take_unchecked_height() else { return Ok(false) };
+        self.prove_segment(assembler, height).map(|_| true)
+    }
+
+    /// Checks by the footers alone that a later block proves the segment with `height`, or that none
+    /// refutes an inherited one, and otherwise leaves it to the repair. Returns its last height.
+    fn prove_segment(&self, assembler: &mut Assembler, height: Height) -> Result<Height> {
+        let Some(segment) = self.find_recorded_segment(height)? else { return Ok(height) };
+        let heights = segment.get_heights();
+        self.height_locks.run_exclusively(heights.clone(), || {
             let reader = self.open_segment(self.store.open_source(segment), segment);
             let id = reader.read_description(SegmentFile::Blocks).ok().map(|footer| footer.id);
-            let is_proven = id.is_some() && id == self.prove_segment_id(assembler, segment)?;
+            let proven_id = id.map(|_| self.prove_segment_id(assembler, segment)).transpose()?;
             self.confirm_identity()?;
-            match is_proven {
-                true => self.state.lock().inventory.proven_heights.insert(segment.get_heights()),
-                false => _ = self.inspect_segment(assembler, segment)?,
+            let mut state = self.state.lock();
+            if proven_id == Some(id) {
+                state.record_proof(heights);
+            } else if proven_id == Some(None) && state.is_inherited(&heights) {
+                state.unrefuted_heights.insert(heights);
+            } else {
+                drop(state);
+                self.inspect_segment(assembler, segment)?;
             }
-            Ok(true)
+            Ok(segment.last_height)
         })
+    }
+
+    /// Checks the inherited segments just below `filled_heights`, which can now prove or refute them.
+    pub(super) fn prove_inherited_segments(&self, filled_heights: &HeightSet) -> Result<()> {
+        let state = self.state.lock();
+        let inherited =
+            &state.inventory.inherited_heights & &state.inventory.select_heights(|_| true);
+        drop(state);
+        let assembler = &mut self.create_local_assembler()?;
+        for run in inherited.iter().filter(|run| filled_heights.contains(&(run.end() + 1))) {
+            let mut height = *run.start();
+            while run.contains(&height) {
+                height = self.prove_segment(assembler, height)? + 1;
+            }
+        }
+        self.prove_segments(assembler)
     }
 
     /// Verifies the first recorded segment above `height`, and those that overlap it. Returns its last height.

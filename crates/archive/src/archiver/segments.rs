@@ -79,7 +79,11 @@ impl Archiver {
             .chain(self.store.open_saved_copies(segment).into_iter().map(|copy| (copy, segment)))
             .map(|(source, own)| Arc::new(self.open_segment(WatchedSource::new(source), own)) as _);
         let copies = Vec::from_iter(copies);
-        let assembled = assembler.assemble_segment(heights.clone(), Some(&archived), &copies)?;
+        let is_inherited = self.state.lock().is_inherited(&heights);
+        let assembled = match is_inherited && self.prove_segment_id(assembler, segment)?.is_none() {
+            true => assembler.assemble_inherited_segment(&archived, &copies)?,
+            false => assembler.assemble_segment(heights.clone(), Some(&archived), &copies)?,
+        };
         let failed_files = &unreadable_files | &source.list_unreadable_files();
         ensure!(
             failed_files.is_empty()

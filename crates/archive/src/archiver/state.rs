@@ -44,8 +44,9 @@ pub(super) struct State {
     pub watermark: Height,
     /// Those with a `partial` batch whose full form no source has supplied.
     pub segments_without_payloads: BTreeSet<Segment>,
-    /// A height at which the data directory has another block than the archive.
-    pub diverged_height: Option<Height>,
+    /// Inherited heights that no block proves or refutes. They count as proven only once all
+    /// segments are checked, since a forgery above them would discredit them.
+    pub unrefuted_heights: HeightSet,
     /// The block with the latest key change. Only current keys can certify a later one.
     pub last_change_height: Height,
     /// When each height that the inventory had was found to be lost.
@@ -73,12 +74,6 @@ impl State {
         self.confirmed_at.is_some_and(|time| time.elapsed() < MAX_CONFIRMATION_AGE)
     }
 
-    pub fn describe_divergence(&self) -> Option<String> {
-        self.diverged_height.map(|height| format!(
-            "the archive has another block {height} than the data directory, as after a continuation from old copies; keep it elsewhere, and create a new one with `wulan archive init`"
-        ))
-    }
-
     pub fn record_local_history(&mut self, local: &LocalHistory) {
         let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
         self.watermark = self.watermark.max(local.watermark);
@@ -93,7 +88,12 @@ impl State {
         let saved = self.saved_inventory.replace(stored.clone());
         let current = create_set(self.last_change_height + 1..=Height::MAX);
         stored.proven_heights.extend(&stored.select_heights(|_| true) & &current);
+        stored.inherited_heights = subtract_heights(stored.inherited_heights, &current);
         if saved.is_some() {
+            self.inventory.inherited_heights =
+                &self.inventory.inherited_heights & &stored.inherited_heights;
+            self.inventory.diverged_height =
+                self.inventory.diverged_height.or(stored.diverged_height);
             let complete = stored.select_heights(|level| level == Completeness::Remittances);
             complete.gaps(&(0..=Height::MAX)).for_each(|gap| self.remove_heights(gap));
             self.inventory.proven_heights = &self.inventory.proven_heights & &stored.proven_heights;
@@ -123,6 +123,41 @@ impl State {
         unproven.next().is_some_and(|gap| *gap.start() <= self.last_change_height)
     }
 
+    pub fn is_inherited(&self, heights: &Heights) -> bool {
+        self.inventory.inherited_heights.gaps(heights).next().is_none()
+    }
+
+    /// Lists the heights that may prove or refute other blocks.
+    pub fn list_anchored_heights(&self) -> HeightSet {
+        subtract_heights(self.inventory.proven_heights.clone(), &self.inventory.inherited_heights)
+    }
+
+    pub fn record_proof(&mut self, heights: Heights) {
+        self.inventory.inherited_heights.remove(heights.clone());
+        self.inventory.proven_heights.insert(heights);
+    }
+
+    /// A forgery may span several segments, so the inherited heights just below it need a proof too.
+    pub fn record_forgery(&mut self, heights: Heights) {
+        let run = self.inventory.inherited_heights.get(heights.start()).unwrap_or(&heights);
+        let heights = *run.start()..=*heights.end();
+        self.inventory.inherited_heights.remove(heights.clone());
+        self.inventory.proven_heights.remove(heights.clone());
+        self.unrefuted_heights.remove(heights);
+    }
+
+    /// Returns the lowest unproven height that awaits its check. After the last check, it accepts
+    /// the unrefuted ones.
+    pub fn take_unchecked_height(&mut self) -> Option<Height> {
+        let unrefuted = &self.unrefuted_heights & &self.inventory.inherited_heights;
+        let unchecked = subtract_heights(self.list_unproven_heights(), &unrefuted);
+        if unchecked.is_empty() {
+            self.inventory.proven_heights.extend(unrefuted);
+            self.unrefuted_heights.clear();
+        }
+        unchecked.first().map(|run| *run.start())
+    }
+
     /// Records the result of reading `heights`. Those outside `verified` have lost blocks or shares.
     pub fn record_heights(
         &mut self,
@@ -148,7 +183,6 @@ impl State {
     fn list_heights_below(&self, expected: Completeness) -> HeightSet {
         let mut required = create_set(self.start_height..=self.last_height);
         required.extend(self.inventory.select_heights(|_| true));
-        required.extend(self.lost_at.iter().map(|(run, _)| run.clone()));
         subtract_heights(required, &self.inventory.select_heights(|level| level >= expected))
     }
 
@@ -189,11 +223,11 @@ impl State {
         };
         let verified = inventory.select_heights(|level| level >= Completeness::Share);
         let absent = self.list_heights_below(Completeness::Blocks);
-        let is_available = self.is_available() && self.diverged_height.is_none();
+        let is_available = self.is_available() && inventory.diverged_height.is_none();
         let scrubbed_at = inventory.previous_scrub_started_at.or(inventory.scrub_started_at);
         ArchiveStatus {
             is_available,
-            error: (self.describe_divergence())
+            error: (inventory.describe_divergence())
                 .or_else(|| self.errors.values().next().cloned())
                 .or_else(|| (!is_available).then(|| "the location does not answer".into())),
             archived_heights: match is_available {

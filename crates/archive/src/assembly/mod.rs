@@ -160,6 +160,19 @@ impl Assembler {
         None
     }
 
+    /// Rebuilds `archived` from the id in its own footers, which proves no block outside this call.
+    pub fn assemble_inherited_segment(
+        &mut self,
+        archived: &SegmentReader,
+        copies: &[Arc<dyn HistoryReader>],
+    ) -> Result<Option<AssembledSegment>> {
+        let (heights, proofs) = (archived.get_heights(), std::mem::take(&mut self.proofs));
+        self.assume_segment_id(*heights.end());
+        let result = self.assemble_segment(heights, Some(archived), copies);
+        self.proofs = proofs;
+        result
+    }
+
     /// Builds a new segment of the longest available prefix of `heights`. With the `archived`
     /// segment of these heights, it builds all of them or nothing.
     pub fn assemble_segment(

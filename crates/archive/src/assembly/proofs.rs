@@ -161,11 +161,8 @@ impl Assembler {
         is_anchor
     }
 
-    /// An own segment that was proven before needs no anchor.
-    fn recall_segment_id(&mut self, height: Height) {
-        if !self.proven_heights.contains(&height) {
-            return;
-        }
+    /// Takes the id in the footers of the own segment that ends at `height` for an anchor.
+    pub(super) fn assume_segment_id(&mut self, height: Height) {
         let read_id = |reader: &SegmentReader| {
             let mut descriptions =
                 SegmentFile::ALL.into_iter().map(|own| reader.read_description(own));
@@ -185,8 +182,9 @@ impl Assembler {
             if segment_ends.contains(&height)
                 && self.find_digest(height).is_none()
                 && !self.find_anchor(height.saturating_sub(TAIL_BLOCKS - 1)..=height, usize::MAX)
+                && self.proven_heights.contains(&height)
             {
-                self.recall_segment_id(height);
+                self.assume_segment_id(height);
             }
             let digest = self.find_digest(height);
             if let Some(digest) = digest.filter(|_| height > first_height) {

@@ -10,10 +10,10 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use wulan_storage::history::{Segment, SegmentSource};
-use wulan_types::Height;
+use wulan_types::{Height, ReplicaId};
 
 use super::client::{Client, Connector, RemoteCatalog, create_protocol_error};
-use super::message::{Request, Response};
+use super::message::{MAX_RESPONSE_BYTES, Request, Response, read_message, write_message};
 use crate::{ArchiveStatus, CheckDepth, SegmentCatalog};
 
 /// Bounds the time for which a hung archive blocks a thread of the replica.
@@ -74,8 +74,21 @@ impl LocalArchive {
         self.get_connector().socket_path.exists()
     }
 
-    pub(super) fn open_stream(&self) -> io::Result<UnixStream> {
-        self.get_connector().open_stream()
+    /// Opens a connection that permits only the reads of `member`.
+    pub(super) fn open_peer_stream(&self, member: ReplicaId) -> io::Result<UnixStream> {
+        let mut stream = self.get_connector().open_stream()?;
+        write_message(&mut stream, &Request::RestrictToMember(member))?;
+        match read_message(&mut stream, MAX_RESPONSE_BYTES) {
+            Ok(Response::Restricted) => {}
+            Ok(_) => return Err(create_protocol_error()),
+            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
+            // The process runs release 0.5.0.
+            Err(_) => {
+                stream = self.get_connector().open_stream()?;
+                write_message(&mut stream, &Request::RestrictToPeer)?;
+            }
+        }
+        Ok(stream)
     }
 
     /// Uses a connection of its own, which is never suspended.

@@ -35,6 +35,7 @@ pub(super) enum Request {
     GetStatus,
     StartCheck(CheckDepth),
     /// Like `RestrictToPeer`, which release 0.5.0 sends, with a share of the rate for this member.
+    /// The response is `Restricted`; an archive of release 0.5.0 closes the connection.
     RestrictToMember(ReplicaId),
 }
 
@@ -46,6 +47,7 @@ pub(super) enum Response {
     Failure(FailureKind, String),
     Status(Box<ArchiveStatus>),
     CheckNumber(u64),
+    Restricted,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -73,10 +75,6 @@ impl From<FailureKind> for io::ErrorKind {
             FailureKind::Unavailable => Self::Other,
         }
     }
-}
-
-pub(super) fn encode_frame(message: &impl BorshSerialize) -> io::Result<Vec<u8>> {
-    borsh::to_vec(&(borsh::object_length(message)? as u32, message))
 }
 
 pub(super) fn write_message(

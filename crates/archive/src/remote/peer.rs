@@ -8,12 +8,11 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use rustls::{ClientConnection, ConnectionCommon, StreamOwned};
-use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite};
 use wulan_network::tls;
 use wulan_types::{Committee, Identity, KeyHistory, Keyring, ReplicaId, Signable, Signed};
 
 use super::client::{Client, Connector, RemoteCatalog};
-use super::message::{Request, encode_frame};
 use crate::{LocalArchive, SegmentCatalog};
 
 /// The ALPN identifier with which an archive connects to another member's client port.
@@ -62,10 +61,9 @@ pub async fn forward_peer(
     archive: Arc<LocalArchive>,
     member: ReplicaId,
 ) -> io::Result<()> {
-    let socket = tokio::task::spawn_blocking(move || archive.open_stream()).await??;
+    let socket = tokio::task::spawn_blocking(move || archive.open_peer_stream(member)).await??;
     socket.set_nonblocking(true)?;
     let mut socket = tokio::net::UnixStream::from_std(socket)?;
-    socket.write_all(&encode_frame(&Request::RestrictToMember(member))?).await?;
     tokio::io::copy_bidirectional_with_sizes(stream, &mut socket, 1 << 10, 256 << 10).await?;
     Ok(())
 }

@@ -98,7 +98,7 @@ impl Server {
                 }
                 Request::RestrictToMember(member) if !is_peer => {
                     peer = Some(member);
-                    continue;
+                    Response::Restricted
                 }
                 Request::GetStatus if !is_peer => Response::Status(service.get_status().into()),
                 Request::StartCheck(depth) if !is_peer => {

@@ -29,6 +29,14 @@ pub(crate) struct Inventory {
     /// when a later key change and a gap remove the evidence. Release 0.5.0 recorded none.
     #[serde(default)]
     pub proven_heights: HeightSet,
+    /// The heights that release 0.5.0 verified, and that no later block has proven or refuted.
+    /// Once checked they are among `proven_heights`, but they prove and refute no other block.
+    #[serde(default)]
+    pub inherited_heights: HeightSet,
+    /// A height at which the archive has left the chain of the data directory, or of its own
+    /// next segment. Pruning removes the evidence.
+    #[serde(default)]
+    pub diverged_height: Option<Height>,
     /// The running scrub has verified the segments up to this height.
     pub scrubbed_height: Height,
     /// In seconds since the Unix epoch.
@@ -41,6 +49,12 @@ impl Inventory {
     pub fn select_heights(&self, is_selected: impl Fn(Completeness) -> bool) -> HeightSet {
         let runs = self.heights.iter().filter(|&(_, &completeness)| is_selected(completeness));
         runs.map(|(heights, _)| heights.clone()).collect()
+    }
+
+    pub fn describe_divergence(&self) -> Option<String> {
+        self.diverged_height.map(|height| format!(
+            "the archive has another block {height} than the data directory or the next segment, as after a continuation from old copies; keep it elsewhere, and create a new one with `wulan archive init`"
+        ))
     }
 
     pub fn get_last_height(&self) -> Height {
@@ -61,7 +75,13 @@ impl ArchiveStore {
         Ok(self.read_inventory()?.proven_heights)
     }
 
-    pub(crate) fn write_inventory(&self, inventory: &Inventory) -> io::Result<()> {
+    /// Fails if the archive process has found blocks of two chains.
+    pub fn check_divergence(&self) -> io::Result<()> {
+        let message = self.read_inventory().ok().and_then(|own| own.describe_divergence());
+        message.map_or(Ok(()), |message| Err(io::Error::other(message)))
+    }
+
+    pub(crate) fn write_inventory(&self, inventory: &impl Serialize) -> io::Result<()> {
         let inventory = serde_json::to_value(inventory)?;
         let stored = StoredInventory { digest: hash_json(&inventory), inventory };
         self.objects.write_object(OBJECT_NAME, serde_json::to_vec(&stored)?.into())
@@ -78,7 +98,13 @@ struct StoredInventory {
 impl StoredInventory {
     fn decode(self) -> Option<Inventory> {
         let is_intact = hash_json(&self.inventory) == self.digest;
-        is_intact.then(|| serde_json::from_value(self.inventory).ok())?
+        let has_proofs = self.inventory.get("proven_heights").is_some();
+        let mut inventory: Inventory =
+            serde_json::from_value(self.inventory).ok().filter(|_| is_intact)?;
+        if !has_proofs {
+            inventory.inherited_heights = inventory.select_heights(|_| true);
+        }
+        Some(inventory)
     }
 }
 

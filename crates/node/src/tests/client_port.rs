@@ -521,14 +521,28 @@ async fn only_a_member_reaches_the_archive_and_only_for_reads() {
         tokio::task::spawn_blocking(move || catalog.find_segment(height))
     };
     assert!(find_segment("terminal", 1).await.unwrap().is_err());
-    let lookup = find_segment("signing", 2);
-    let (mut socket, _) = timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap();
-    let (restriction, request) = ((3u32, 6u8, 1u16), (9u32, 0u8, 2u64));
-    let mut received = [0; 20];
-    socket.read_exact(&mut received).await.unwrap();
-    assert_eq!(received[..], encode(&(restriction, request)));
-    socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
-    assert_eq!(lookup.await.unwrap().unwrap(), None);
+    let accept_socket = async || timeout(TEST_TIMEOUT, listener.accept()).await.unwrap().unwrap().0;
+    let expect_frame = async |socket: &mut tokio::net::UnixStream, expected: Vec<u8>| {
+        let mut received = vec![0; expected.len()];
+        socket.read_exact(&mut received).await.unwrap();
+        assert_eq!(received, expected);
+    };
+    for is_release_5 in [false, true] {
+        let lookup = find_segment("signing", 2);
+        let mut socket = accept_socket().await;
+        expect_frame(&mut socket, encode(&(3u32, 6u8, 1u16))).await;
+        if is_release_5 {
+            // That release cannot parse `RestrictToMember`, and knows only `RestrictToPeer`.
+            drop(socket);
+            socket = accept_socket().await;
+            expect_frame(&mut socket, encode(&(1u32, 3u8))).await;
+        } else {
+            socket.write_all(&encode(&(1u32, 6u8))).await.unwrap();
+        }
+        expect_frame(&mut socket, encode(&(9u32, 0u8, 2u64))).await;
+        socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
+        assert_eq!(lookup.await.unwrap().unwrap(), None);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

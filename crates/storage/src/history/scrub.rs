@@ -12,7 +12,7 @@ use super::reader::HistoryReader;
 use super::segment::SegmentVerifier;
 use super::stored_block::VerificationDepth;
 use crate::manifest::{ManifestFile, ScrubProgress};
-use crate::snapshots::{ChunkStore, list_chain_states, scrub_chain_state};
+use crate::snapshots::{ChunkStore, list_scrubbed_states, scrub_chain_state};
 
 /// A small history is read faster, and more often, than the period demands.
 const MIN_BYTES_PER_S: u64 = 10_000_000;
@@ -34,7 +34,7 @@ enum Cursor {
     Log(Height),
     Files(Bound<FilePair>),
     /// The heights of the chain states that remain.
-    States(Vec<Height>),
+    States(Vec<(Height, std::path::PathBuf)>),
     /// The chunks of the snapshot that remain, with their lengths.
     Chunks(Vec<(Digest, u64)>),
 }
@@ -153,9 +153,9 @@ impl Scrubber {
                 return Ok(verified.map_or(0, |(_, byte_count)| byte_count));
             }
             Some(Cursor::Files(start)) => self.start_next_pair(history, start)?,
-            Some(Cursor::States(ref mut heights)) => {
-                if let Some((height, committee)) = heights.pop().zip(self.committee.as_ref()) {
-                    return scrub_chain_state(&history.layout, height, committee);
+            Some(Cursor::States(ref mut files)) => {
+                if let Some((file, committee)) = files.pop().zip(self.committee.as_ref()) {
+                    return scrub_chain_state(&history.layout, file, committee);
                 }
                 let listed = chunks.list_chunks(manifest.get_manifest().get_snapshot_height());
                 self.snapshot_bytes = listed.iter().map(|&(_, length)| length).sum();
@@ -199,7 +199,7 @@ impl Scrubber {
             None if is_fragment => {
                 self.cursor = Some(Cursor::Files(Bound::Included(FilePair::create_segment_key(0))));
             }
-            None => self.cursor = Some(Cursor::States(list_chain_states(&history.layout)?)),
+            None => self.cursor = Some(Cursor::States(list_scrubbed_states(&history.layout)?)),
         }
         Ok(())
     }

@@ -65,26 +65,57 @@ pub fn verify_chain_state(
         && certificate.verify_signatures(committee)
 }
 
-/// Deletes the state at `height` if it is damaged, and returns its length. No peer serves one, and
-/// an audit can do with an earlier state.
+/// Also lists the states in `states/unverified/`.
+pub(crate) fn list_scrubbed_states(layout: &Layout) -> io::Result<Vec<(Height, PathBuf)>> {
+    let (file_system, unverified) = (&layout.file_system, get_unverified_directory(layout));
+    let entries = allow_missing(file_system.list_directory(&layout.get_states_directory()))?;
+    let mut paths = entries.unwrap_or_default();
+    if paths.contains(&unverified) {
+        paths.extend(file_system.list_directory(&unverified)?);
+    }
+    let parse_height =
+        |path: &Path| path.file_name()?.to_str()?.strip_suffix(".state")?.parse().ok();
+    let mut files =
+        Vec::from_iter(paths.into_iter().filter_map(|path| Some((parse_height(&path)?, path))));
+    files.sort_unstable();
+    Ok(files)
+}
+
+fn get_unverified_directory(layout: &Layout) -> PathBuf {
+    layout.get_states_directory().join("unverified")
+}
+
+/// Verifies the state at `height` in the file `path`, and returns its length. No peer serves one, and
+/// an audit can do with an earlier state. `committee` may lack a key change, so a state that fails
+/// is not deleted: it stays in `states/unverified/` until it passes.
 pub(crate) fn scrub_chain_state(
     layout: &Layout,
-    height: Height,
+    (height, path): (Height, PathBuf),
     committee: &Committee,
 ) -> io::Result<u64> {
-    let path = get_state_path(layout, height);
     let Some(file) = allow_missing(layout.file_system.open_file(&path, OpenMode::Read))? else {
         return Ok(0);
     };
     let mut bytes = Vec::new();
     file.evict_pages();
     let has_bad_sector = file.read_intact_sectors(&mut bytes)?.is_some();
-    if !borsh::from_slice(&bytes).is_ok_and(|state| verify_chain_state(&state, height, committee)) {
-        tracing::error!(height, has_bad_sector, "a chain state is damaged");
-        // A read error may pass.
-        if !has_bad_sector {
-            allow_missing(layout.file_system.remove_file(&path))?;
+    let is_valid =
+        borsh::from_slice(&bytes).is_ok_and(|state| verify_chain_state(&state, height, committee));
+    let mut target = get_state_path(layout, height);
+    if !is_valid {
+        target = get_unverified_directory(layout).join(target.file_name().unwrap_or_default());
+        if path != target {
+            tracing::error!(
+                height,
+                has_bad_sector,
+                "a chain state is damaged, or has unknown signers"
+            );
         }
+    }
+    // A read error may pass.
+    if path != target && !has_bad_sector {
+        layout.create_parents(&target)?;
+        allow_missing(layout.file_system.rename_file(&path, &target))?;
     }
     Ok(bytes.len() as u64)
 }

@@ -8,7 +8,9 @@ mod leases;
 mod store;
 
 pub use chain_states::{adopt_chain_state, verify_chain_state};
-pub(crate) use chain_states::{list_chain_states, read_chain_state, scrub_chain_state};
+pub(crate) use chain_states::{
+    list_chain_states, list_scrubbed_states, read_chain_state, scrub_chain_state,
+};
 pub(crate) use checkpoints::CheckpointFiles;
 pub(crate) use chunks::ChunkStore;
 pub(crate) use commit::{CommittedParts, Snapshots};

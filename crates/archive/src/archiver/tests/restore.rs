@@ -133,6 +133,17 @@ fn blocks_below_the_start_height_are_fetched_but_not_reported() {
 }
 
 #[test]
+fn deleted_segment_below_the_start_height_is_not_reported() {
+    let mut archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    archive.delete_segment(1..=3);
+    archive.archiver.config.start_height = 4;
+    archive.restart_process();
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![4..=9]));
+}
+
+#[test]
 fn partial_batch_is_attested_only_in_its_full_form() {
     let mut chain = Chain::new(7);
     let (keyring, holders) = (chain.cluster.create_keyring(PAYER), Some((0..5).collect()));

@@ -99,8 +99,11 @@ impl TestArchive {
 
     /// Saves the inventory as release 0.5.0 does.
     fn remove_proofs(&self) {
-        self.archiver.state.lock().inventory.proven_heights.clear();
-        self.archiver.watch_location().unwrap();
+        let mut inventory = serde_json::to_value(&self.archiver.state.lock().inventory).unwrap();
+        for field in ["proven_heights", "inherited_heights", "diverged_height"] {
+            inventory.as_object_mut().unwrap().remove(field);
+        }
+        self.archiver.store.write_inventory(&inventory).unwrap();
     }
 
     fn list_real_heights(&self, chain: &Chain) -> Vec<Height> {
@@ -146,8 +149,6 @@ fn create_deceived_archive(chain: &Chain) -> TestArchive {
     let forged = chain.forge_blocks(5..=6);
     archive.delete_segment(4..=6);
     archive.store_segment(4..=6, forged.seal_segment(PAYEE, 4..=6));
-    archive.run_check(CheckDepth::Contents);
-    archive.assert_complete();
     archive.remove_proofs();
     archive.learn_keys(chain.retire_signers());
     archive
@@ -234,9 +235,7 @@ fn legacy_variant_of_an_absent_decision_is_not_copied() {
     assert!(found == expected);
 }
 
-/// B830. Without a record of its proof, the segment cannot be told from a forgery.
 #[test]
-#[should_panic(expected = "the real segment below the gap is missing")]
 fn real_segment_of_an_earlier_release_outlasts_a_gap_and_a_key_change() {
     let chain = Chain::new(4);
     let mut archive = chain.create_full_archive(PAYEE);
@@ -244,6 +243,92 @@ fn real_segment_of_an_earlier_release_outlasts_a_gap_and_a_key_change() {
     assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
     archive.remove_proofs();
     archive.learn_keys(chain.retire_signers());
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
+
+    let peer = chain.create_full_archive(2);
+    peer.delete_segment(4..=6);
+    archive.archiver.watch_location().unwrap();
+    archive.restart_process();
+    archive.add_peer(&peer);
+    flip_byte(&archive.get_path(1..=3, SegmentFile::Blocks), 0);
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
+    assert!(archive.start_process().read_block(1).is_ok());
+}
+
+#[test]
+fn forged_segments_of_an_earlier_release_are_refuted_once_the_gap_above_them_is_filled() {
+    let chain = Chain::new(4);
+    let (mut archive, forged) = (chain.create_pruned_member(PAYEE), chain.forge_blocks(1..=6));
+    for heights in [1..=3, 4..=6] {
+        archive.store_segment(heights.clone(), forged.seal_segment(PAYEE, heights));
+    }
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=6]);
+    archive.remove_proofs();
+    archive.learn_keys(chain.retire_signers());
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=6]);
+
+    let peers = [1, 2].map(|id| chain.create_full_archive(id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    for _ in 0..2 {
+        archive.run_check(CheckDepth::Names);
+    }
+    archive.assert_complete();
+    assert!(archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS));
+}
+
+#[test]
+fn forgery_of_an_earlier_release_discredits_the_segments_below_it() {
+    let chain = Chain::new(4);
+    let (mut archive, forged) = (chain.create_full_archive(PAYEE), chain.forge_blocks(1..=6));
+    for heights in [1..=3, 4..=6] {
+        archive.store_segment(heights.clone(), forged.seal_segment(PAYEE, heights));
+    }
+    archive.remove_proofs();
+    archive.learn_keys(chain.retire_signers());
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [7..=9]);
+}
+
+#[test]
+fn divergence_outlasts_pruning_and_a_restart() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_full_archive(PAYEE);
+    let continued = chain.forge_blocks(3..=9).create_empty_archive(PAYEE);
+    *archive.member.history.lock() = continued.member.open_history().unwrap();
+    archive.archiver.upload_segments().unwrap_err();
+    archive.archiver.watch_location().unwrap();
+    archive.prune_data_directory();
+    archive.restart_process();
+    let error = archive.archiver.upload_segments().unwrap_err().to_string();
+    assert!(error.contains("another block 9"), "{error}");
+    assert!(!archive.get_status().is_available);
+    assert!(archive.archiver.store.check_divergence().is_err());
+}
+
+#[test]
+fn segments_of_two_chains_are_not_attested() {
+    let chain = Chain::new(4);
+    let (archive, continued) = (chain.create_full_archive(PAYEE), chain.forge_blocks(3..=9));
+    archive.delete_segment(7..=9);
+    let peers = [1, 2].map(|id| continued.create_full_archive(id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!((status.is_available, status.archived_heights), (false, vec![]));
+    let error = archive.archiver.upload_segments().unwrap_err().to_string();
+    assert!(error.contains("another block 6"), "{error}");
+}
+
+/// B830. Without an own record of the segment, it cannot be told from a forgery.
+#[test]
+#[should_panic(expected = "the real segment below the gap is missing")]
+fn restore_copies_a_real_segment_below_a_gap_and_a_key_change() {
+    let chain = Chain::new(4);
+    let (mut archive, peers) =
+        (chain.create_pruned_member(PAYEE), [1, 2].map(|id| chain.create_full_archive(id)));
+    archive.learn_keys(chain.retire_signers());
+    for peer in &peers {
+        peer.delete_segment(4..=6);
+        archive.add_peer(peer);
+    }
     let heights = archive.run_check(CheckDepth::Contents).archived_heights;
     assert_eq!(heights.last(), Some(&(7..=9)));
     assert_eq!(heights, [1..=3, 7..=9], "the real segment below the gap is missing");

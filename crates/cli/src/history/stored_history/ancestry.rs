@@ -29,11 +29,23 @@ impl StoredHistory {
                 Ok((_, child)) if (child.header.height, child.header.parent) == expected => {
                     last = child
                 }
-                _ => break false,
+                _ => break self.is_proven_by_own_archive(&last),
             }
         };
         self.proof_results.lock().insert(certificate.header.height..=last.header.height, is_proven);
         is_proven
+    }
+
+    /// An older copy ends before the blocks that prove it.
+    fn is_proven_by_own_archive(&self, certificate: &BlockCertificate) -> bool {
+        let open_history = || {
+            let own = Self::open(&self.home_directory, None).ok();
+            own.filter(|own| own.check_divergence().is_ok()).map(Box::new)
+        };
+        self.is_archive_copy
+            && (self.own_history.get_or_init(open_history).as_ref())
+                .and_then(|own| own.read_verified_block(certificate.header.height))
+                .is_some_and(|(block, _)| block.header == certificate.header)
     }
 
     /// Lists the heights of the archived segments within `heights` whose last block is not proven.

@@ -5,8 +5,8 @@ mod ancestry;
 mod archives;
 mod fallback_reader;
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -67,6 +67,9 @@ pub struct StoredHistory {
     /// Whether the home is that of a node outside the committee, which need not store shares.
     pub is_observer: bool,
     proof_results: ancestry::ProofResults,
+    home_directory: PathBuf,
+    /// The same home with its own archive, which proves the end of a copy. It opens on first use.
+    own_history: OnceLock<Option<Box<Self>>>,
 }
 
 fn is_same_location(first: &str, second: &str) -> bool {
@@ -166,7 +169,15 @@ impl StoredHistory {
             is_archive_copy,
             is_observer,
             proof_results: ancestry::ProofResults::new(proof_results.collect()),
+            home_directory: home_directory.into(),
+            own_history: OnceLock::new(),
         })
+    }
+
+    /// Fails if the home's archive has blocks of another chain than the data directory.
+    pub fn check_divergence(&self) -> Result<()> {
+        let own = self.archives.current.as_ref().filter(|_| !self.is_archive_copy);
+        Ok(own.map_or(Ok(()), |archive| archive.store.check_divergence())?)
     }
 
     pub fn get_stored_height(&self) -> Height {
