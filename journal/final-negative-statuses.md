@@ -10,7 +10,7 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 |---|---|---|
 | `RowResult::from_answer` | The ledger's reason | A verified receipt. A message's terms make each recordable rejection final, and the client reports the others as inconclusive. A conflict goes on to `resolve_conflict`. |
 | `RowResult::from_status`, for `Rejected` | The same | f + 1 replicas state the record, or the history's verdict on the same content and date. |
-| `RowResult::from_entry` | The same, or the payee's | The verified entry at the position of such a status, or a resolution. |
+| `RowResult::from_entry` | The same, or the payee's | The verified entry at the position of such a status, or a resolution that follows its reservation and that current keys have signed or confirmed ([B1040](bugs/b1040-retired-key-forges-resolution.md)). |
 | `resolve_conflict`, with an entry | `AM05` | The record has the same rule and other content, and the verified first entry has another content tag. |
 | `resolve_conflict`, without one | `AM05` | f + 1 replicas state that the reference's record is a rejection, so it binds any content. |
 | `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. Or the own reference has an entry of the same rule with another tag, and no claim gives it to another bank's payment. |
@@ -21,7 +21,8 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 | `separate_returns` | `AM05` | An earlier transaction of the message returns the same credit without `RtrId`. One with other content is first looked up, as above. |
 | `send_recall` | `CH17`, `FF01` | The receipt of a rejection that is recorded under the recall's reference. |
 | `reject_transaction`, for a recall | The fault | Its ids or its agents' elements are malformed, in any state of the ledger. |
-| `read_status`, `answer_credit` | The payment's | One of the first three rows, for an entry that matches every stated value. If the entry is pruned, its record has the stated reference or position. |
+| `read_status`, `answer_credit` | The payment's | One of the first three rows, for an entry that matches every stated value but dates and `OrgnlMsgId`, which are not compared. If the entry is pruned, its record has the stated reference or position. |
+| A dry run, in `payment/plan.rs` | That of `DeadlinePassed` | None from the ledger: the row is unpaid, and its deadline has passed by the local clock. A dry run only predicts. |
 
 `GrpSts` `RJCT` without a transaction, an HTTP error and a refused file state nothing about any transaction.
 

@@ -8,6 +8,6 @@
 
 **Fix.** `find_text` fails if its element has children or a repeated ancestor. `CheckedPaths` lists each kind's amounts, ids and agents, and their names may occur nowhere else, except later in supplementary data or an underlying transfer. The receiver also applies `check_elements`, and compares a return's original amount and reason, and the receiving agent. Only elements inside a record count as supplementary data. The record's fields are unchanged, since content tags hash them.
 
-**Cost.** A valid message with, say, a `TxId` only in its supplementary data arrives as a substitute, with its XML as the text. An agent that neither the directory nor the account map has cannot be checked.
+**Cost.** A valid message with, say, a `UETR` only in its supplementary data arrives as a substitute, with its XML as the text. [B1042](b1042-valid-message-is-substituted.md) relaxed these checks. An agent that neither the directory nor the account map has cannot be checked.
 
 **Test.** `test_a_mutated_message_has_the_values_of_the_ledger_or_is_substituted` sends 300 seeded mutations of each of five kinds, and reads them with another parser.

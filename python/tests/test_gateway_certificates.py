@@ -70,6 +70,19 @@ def test_a_stream_ends_with_its_authority_and_others_go_on(network, tmp_path):
         new_stream.close()
 
 
+def test_an_emptied_file_revokes_the_only_authority(network, tmp_path):
+    identity = write_identity(tmp_path / "hub.pem")
+    with run_tls_gateway(network, tmp_path, identity) as (port, gateway):
+        stream = open_stream(port, identity)
+        assert stream.status == 200
+        (tmp_path / "authorities.pem").write_text("")
+        gateway.send_signal(signal.SIGHUP)
+        wait_until(lambda: has_ended(stream))
+        with pytest.raises((OSError, http.client.HTTPException)):
+            open_stream(port, identity)
+        assert gateway.poll() is None
+
+
 def test_a_stream_ends_when_its_certificate_expires(network, tmp_path):
     path = write_identity(tmp_path / "hub.pem")
     with run_tls_gateway(network, tmp_path, path) as (port, _):

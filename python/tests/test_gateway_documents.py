@@ -71,15 +71,25 @@ def format_document(kind, uetr):
 
 
 def read_values(document, kind):
-    """Return the text content of the first element with each checked name, or of its BIC."""
+    """Return the text content of the first element with each checked name, or of its BIC.
+
+    The receiving side's agents may be other banks, so return the names of their parents.
+    """
     names = {
         "payment": ["UETR", "IntrBkSttlmAmt", "InstgAgt", "DbtrAgt", "CdtrAgt"],
         "bank payment": ["UETR", "IntrBkSttlmAmt", "Dbtr", "Cdtr"],
         "return": ["RtrId", "OrgnlUETR", "OrgnlIntrBkSttlmAmt", "RtrdIntrBkSttlmAmt"],
     }.get(kind, ["Assgnr", "Assgne"])
     names += [] if "payment" in kind else ["DbtrAgt", "CdtrAgt"]
-    elements = (document.find(f".//{{*}}{name}") for name in names)
-    return ["".join(next(own.iterfind(".//{*}BICFI"), own).itertext()) for own in elements]
+    receiving_names = ["Assgne", "Cdtr", "DbtrAgt" if kind in ("return", "answer") else "CdtrAgt"]
+    parent_tags = {child: parent.tag for parent in document.iter() for child in parent}
+    elements = {name: document.find(f".//{{*}}{name}") for name in names}
+    return [
+        parent_tags[own]
+        if name in receiving_names
+        else "".join(next(own.iterfind(".//{*}BICFI"), own).itertext())
+        for name, own in elements.items()
+    ]
 
 
 def mutate_document(text, generator):
@@ -140,6 +150,59 @@ def test_a_mutated_message_has_the_values_of_the_ledger_or_is_substituted(networ
         if uetr and event.get("content") == "message":
             expected = read_values(ElementTree.fromstring(format_document(kind, uetr)), kind)
             assert read_values(event[0], kind) == expected, documents[uetr]
+
+
+def read_content(network, kind, uetr, edits):
+    """Send a valid message with the replacements in `edits`, and return its event's content."""
+    document = format_document(kind, uetr)
+    for old, new in edits.items():
+        assert old in document
+        document = document.replace(old, new)
+    [position] = send_documents(network, kind, {uetr: document})
+    events = Hub(network.gateway_urls[RECEIVER]).stream_events()
+    return next(own for own in events if own.get("position") == position).get("content")
+
+
+def format_parties(payer, payee):
+    return format_agent("DbtrAgt", payer) + format_agent("CdtrAgt", payee)
+
+
+UNDERLYING = f"<UndrlygCstmrCdtTrf>{format_parties(OTHER_BANK, OTHER_BANK)}</UndrlygCstmrCdtTrf>"
+INSTRUCTING_AGENT = format_agent("InstgAgt", SENDER)
+SUPPLEMENT = "<SplmtryData><Envlp><{0}>1</{0}></Envlp></SplmtryData>"
+
+
+def format_chain(payer, payee):
+    return f"<RtrChain>{format_parties(payer, payee)}</RtrChain><RtrRsnInf>"
+
+
+@pytest.mark.parametrize(
+    ("number", "kind", "edits"),
+    [
+        (1, "recall", {format_parties(SENDER, RECEIVER): UNDERLYING}),
+        (2, "return", {format_parties(RECEIVER, SENDER): UNDERLYING}),
+        (3, "return", {"<RtrRsnInf>": format_chain(SENDER, OTHER_BANK)}),
+        (4, "return", {"<RtrRsnInf>": INSTRUCTING_AGENT + format_chain(OTHER_BANK, RECEIVER)}),
+        (5, "payment", {"</RmtInf>": "</RmtInf>" + SUPPLEMENT.format("TxId")}),
+        # The receiver sees this once the BIC has moved to another bank.
+        (6, "payment", {BICS[RECEIVER]: BICS[OTHER_BANK]}),
+    ],
+)
+def test_a_valid_message_is_passed_on(network, number, kind, edits):
+    assert read_content(network, kind, create_uetr(7_000 + number), edits) == "message"
+
+
+@pytest.mark.parametrize(
+    ("number", "kind", "edits"),
+    [
+        (1, "bank payment", {BICS[SENDER]: BICS[OTHER_BANK], "</Dbtr>": "</Dbtr><DbtrAgt/>"}),
+        (2, "recall", {"<OrgnlTxRef>": "<OrgnlTxRef>" + UNDERLYING}),
+        (3, "return", {"<RtrRsnInf>": format_chain(OTHER_BANK, RECEIVER)}),
+        (4, "payment", {format_parties(SENDER, RECEIVER): UNDERLYING}),
+    ],
+)
+def test_a_message_whose_first_sender_is_another_bank_is_substituted(network, number, kind, edits):
+    assert read_content(network, kind, create_uetr(8_000 + number), edits) == "substitute"
 
 
 @pytest.mark.parametrize(

@@ -35,6 +35,31 @@ fn get_header(answer: &QueryAnswer) -> Option<BlockHeader> {
 }
 
 impl Client {
+    /// Fails unless current keys have signed the verified `receipt`, or confirm its block.
+    pub(crate) async fn require_confirmation(&self, receipt: &Receipt) -> Result<(), ClientError> {
+        if self.0.cluster.has_retired_signers(receipt)
+            // Boxed, so that the futures of all other requests stay small.
+            && Box::pin(self.confirm_receipt(receipt)).await? == Confirmation::Refuted
+        {
+            return Err(ClientError::ForgedReceipt(receipt.get_position()));
+        }
+        Ok(())
+    }
+
+    /// Returns the `receipts` whose blocks [`Self::require_confirmation`] accepts.
+    pub(crate) async fn filter_confirmed_receipts(&self, receipts: Vec<Receipt>) -> Vec<Receipt> {
+        let mut confirmed: Vec<Receipt> = Vec::new();
+        for receipt in receipts {
+            let header = &receipt.certificate.header;
+            if confirmed.last().is_some_and(|last| last.certificate.header == *header)
+                || self.require_confirmation(&receipt).await.is_ok()
+            {
+                confirmed.push(receipt);
+            }
+        }
+        confirmed
+    }
+
     /// Checks the block of a verified `receipt` against the current keys. If that block precedes rules
     /// version 5 or a gap in the history, this client's key must be able to read the entry.
     pub async fn confirm_receipt(&self, receipt: &Receipt) -> Result<Confirmation, ClientError> {

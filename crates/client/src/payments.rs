@@ -294,7 +294,10 @@ impl Client {
     /// remittance. If no replica supplies them, `receipt` stays as it is: a proof of the outcome.
     pub async fn complete_receipt(&self, receipt: &mut Receipt) {
         let position = find_completing_position(receipt);
-        if let Some((_, complete)) = self.fetch_receipts(position).await.receipts.pop_first() {
+        if let Some((_, complete)) = self.fetch_receipts(position).await.receipts.pop_first()
+            && (complete.certificate.header == receipt.certificate.header
+                || self.require_confirmation(&complete).await.is_ok())
+        {
             *receipt = complete;
         }
     }
@@ -306,9 +309,11 @@ impl Client {
             .filter_map(|receipt| Some((find_completing_position(receipt)?, receipt)))
             .collect();
         let positions: Vec<_> = repeats.iter().map(|(position, _)| *position).collect();
-        let fetched = self.fetch_receipts(positions).await;
+        let fetched = Vec::from_iter(self.fetch_receipts(positions).await.receipts.into_values());
+        let confirmed = self.filter_confirmed_receipts(fetched).await;
+        let receipts = BTreeMap::from_iter(confirmed.iter().map(|own| (own.get_position(), own)));
         for (position, receipt) in repeats {
-            if let Some(first) = fetched.receipts.get(&position) {
+            if let Some(first) = receipts.get(&position) {
                 receipt.clone_from(first);
             }
         }

@@ -161,7 +161,7 @@ impl Client {
     ) -> Result<Option<Box<Receipt>>, ClientError> {
         match self.repeat_query(QueryKind::PaymentReceipt { position }).await {
             Ok(QueryAnswer::Receipt(receipt)) if receipt.proof.entry.is_verdict() => {
-                Ok(Some(receipt))
+                self.require_confirmation(&receipt).await.map(|()| Some(receipt))
             }
             Ok(_) | Err(ClientError::Refused(Refusal::TooOld)) => Ok(None),
             Err(error) => Err(error),

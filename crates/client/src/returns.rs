@@ -49,8 +49,8 @@ impl Client {
                 Err(ClientError::Refused(Refusal::NotAuthorized)) => return Ok(None),
                 result => result?,
             }
-            if let Some(receipt) = select_credit(&poll) {
-                return Ok(Some(receipt.clone().into()));
+            if let Some(receipt) = select_credit(&poll).cloned() {
+                return self.require_confirmation(&receipt).await.map(|()| Some(receipt.into()));
             }
         }
     }
@@ -71,6 +71,15 @@ impl Client {
     /// Like [`Self::fetch_receipt`], without the remittance, so it needs only the block. A faulty
     /// replica can answer with another bank's entry at `position`: the caller checks the accounts.
     pub async fn fetch_row_receipt(&self, position: EntryPosition) -> Result<Receipt, ClientError> {
+        let receipt = self.fetch_unconfirmed_receipt(position).await?;
+        self.require_confirmation(&receipt).await.map(|()| receipt)
+    }
+
+    /// Retired keys can forge the result, so the caller compares it with a verified row.
+    pub(crate) async fn fetch_unconfirmed_receipt(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Receipt, ClientError> {
         match self.repeat_query(QueryKind::RowReceipt { position }).await? {
             QueryAnswer::Receipt(receipt) => Ok(*receipt),
             _ => Err(ClientError::Timeout),

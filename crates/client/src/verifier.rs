@@ -102,8 +102,12 @@ impl Verifier {
         blocks.iter().all(|BlockResolutions { certificate, proofs }| {
             proofs.iter().all(|proof| {
                 let resolution = proof.entry.operation.get_resolution();
-                resolution.is_some_and(|own| expected.remove(&own.reservation))
-                    && proof.verify_inclusion(&certificate.header)
+                let position =
+                    EntryPosition { height: certificate.header.height, index: proof.index };
+                // Retired keys sign no later height, so they cannot resolve a later reservation.
+                resolution.is_some_and(|own| {
+                    own.reservation < position && expected.remove(&own.reservation)
+                }) && proof.verify_inclusion(&certificate.header)
                     && !committee.is_backdated(&proof.entry, &certificate.header)
             }) && (proofs.is_empty() || self.verify_certificate(&committee, certificate))
         })

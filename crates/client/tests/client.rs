@@ -26,8 +26,8 @@ enum Behaviour {
     UseWrongKey,
     SendGarbage,
     Close,
-    /// Rejects every request as expired, and refuses every query.
-    Expire,
+    /// Rejects every request as expired, and refuses every query with this reason.
+    Expire(Refusal),
     /// Discards the bytes of its first connection, like a proxy that has lost the flow.
     IgnoreFirstConnection,
     /// Answers this many requests in datagrams, and then ignores all datagrams.
@@ -104,16 +104,21 @@ async fn serve_terminals(
             let request = match decode(&frame).unwrap() {
                 ClientMessage::Request(request) => request,
                 query => {
-                    assert!(behaviour == Expire, "no request");
+                    let Expire(mut reason) = behaviour else { panic!("no request") };
+                    // The latest summary is never pruned, so `TooOld` would mean a slow clock.
+                    if matches!(&query, ClientMessage::Query(own) if own.query.kind == QueryKind::LatestSummary)
+                    {
+                        reason = Refusal::NotAuthorized;
+                    }
                     let digest = query.compute_digest(&keys.committee.cluster_id);
-                    let refusal = ServerMessage::Refusal { digest, reason: Refusal::NotAuthorized };
+                    let refusal = ServerMessage::Refusal { digest, reason };
                     stream.write_all(&encode(&encode(&refusal))).await.unwrap();
                     continue;
                 }
             };
             let reply = match behaviour {
                 Ignore | IgnoreFirstConnection => continue,
-                Expire => {
+                Expire(_) => {
                     let outcome = Outcome::Rejected(Rejection::Expired);
                     encode(&ServerMessage::Receipt(certify_outcome(&keys, &request, outcome)))
                 }
@@ -241,7 +246,12 @@ async fn timeout_is_unknown() {
 
 #[tokio::test]
 async fn expiry_is_final_only_for_an_operation_that_is_not_idempotent() {
-    let (client, _) = start_servers([Expire; 4], ClientOptions::default());
+    check_expiry(Refusal::TooOld).await;
+    check_expiry(Refusal::NotAuthorized).await;
+}
+
+async fn check_expiry(query_refusal: Refusal) {
+    let (client, _) = start_servers([Expire(query_refusal); 4], ClientOptions::default());
     let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
     for (operation, is_final) in [
         (Operation::create_transfer(from, to, 1, None, &[]), true),

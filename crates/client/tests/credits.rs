@@ -60,15 +60,15 @@ async fn one_replica_can_neither_deny_a_credit_nor_select_an_older_one() {
     }
 }
 
-/// Returns whether the client finds a resolution that only the replicas in `holders` send.
-async fn has_resolution(holders: &'static [ReplicaId]) -> bool {
+/// Returns whether the client finds a resolution at `height` that only the replicas in `holders` send.
+async fn has_resolution(holders: &'static [ReplicaId], height: Height) -> bool {
     let reservation = create_position(3);
     let keys = servers::start_servers(move |keyring, _| {
         let to = AccountId { bank: BankId(0), number: 0 };
         let transfer = ReferencedTransfer::new(PAYER, to, 9, "RENT".parse().unwrap(), b"").into();
         let resolution = ResolvedReservation { reservation, reason: None, transfer };
         let Receipt { certificate, proof, .. } =
-            certify_operation(keyring, 4, Operation::Resolution(resolution.into()));
+            certify_operation(keyring, height, Operation::Resolution(resolution.into()));
         let block = BlockResolutions { certificate, proofs: vec![proof] };
         QueryAnswer::Resolutions(Vec::from_iter(holders.contains(&keyring.own_id).then_some(block)))
     })
@@ -78,7 +78,12 @@ async fn has_resolution(holders: &'static [ReplicaId]) -> bool {
 
 #[tokio::test]
 async fn one_replica_cannot_keep_a_reservation_open() {
-    assert!(has_resolution(&[1, 2, 3]).await);
-    assert!(has_resolution(&[0, 2, 3]).await);
-    assert!(!has_resolution(&[]).await);
+    assert!(has_resolution(&[1, 2, 3], 4).await);
+    assert!(has_resolution(&[0, 2, 3], 4).await);
+    assert!(!has_resolution(&[], 4).await);
+}
+
+#[tokio::test]
+async fn a_resolution_cannot_precede_its_reservation() {
+    assert!(!has_resolution(&[0, 1], 2).await);
 }

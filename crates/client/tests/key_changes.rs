@@ -401,3 +401,70 @@ async fn a_statement_certificate_has_the_signatures_of_one_committee() {
         client.certify_statement(PageScope::Bank(BankId(0)), Period::Day(9)).await.unwrap();
     assert_eq!(certificate.verify_signatures(&cluster.get_committee()), Ok(()));
 }
+
+/// Answers every read of the payment with a receipt at `position`, and refuses all other queries.
+fn answer_with_resolution(
+    keyring: &Keyring,
+    kind: QueryKind,
+    position: EntryPosition,
+) -> Result<QueryAnswer, Refusal> {
+    let [from, to] = [1, 0].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+    let transfer = ReferencedTransfer::new(from, to, 9, "RENT".parse().unwrap(), b"").into();
+    let resolution =
+        ResolvedReservation { reservation: EntryPosition::default(), reason: None, transfer };
+    let entry = Entry {
+        id: RequestId::new(PublicKey::default(), 1),
+        request_digest: Digest::default(),
+        operation: Operation::Resolution(resolution.into()),
+        outcome: Outcome::Settled,
+    };
+    let mut receipt =
+        servers::certify_row(keyring, StatementRow { position, ledger_time: 9, entry });
+    let digest = receipt.certificate.header.compute_digest(&keyring.committee.cluster_id);
+    let sign_header = |id| {
+        (id, Ed25519.create_signer(&testing::derive_seed("signing", id, 0)).sign_digest(&digest))
+    };
+    receipt.certificate.signatures = [0, 1].map(sign_header).into();
+    Ok(match kind {
+        QueryKind::Credit { .. }
+        | QueryKind::RowReceipt { .. }
+        | QueryKind::PaymentReceipt { .. } => QueryAnswer::Receipt(receipt.into()),
+        QueryKind::Resolutions { .. } => {
+            let Receipt { certificate, proof, .. } = receipt;
+            QueryAnswer::Resolutions(vec![BlockResolutions { certificate, proofs: vec![proof] }])
+        }
+        QueryKind::PaymentStatuses { subjects } => QueryAnswer::PaymentStatuses {
+            height: 9,
+            statuses: vec![PaymentStatus::Settled(position); subjects.len()],
+        },
+        _ => return Err(Refusal::NotAuthorized),
+    })
+}
+
+#[tokio::test]
+async fn no_lookup_returns_an_unconfirmed_receipt_of_retired_keys() {
+    let (reservation, position) = (EntryPosition::default(), EntryPosition { height: 4, index: 0 });
+    let keys = servers::start_refusing_servers(move |keyring, kind| {
+        answer_with_resolution(keyring, kind, position)
+    })
+    .await;
+    let (_, changes) = create_changes_from(keys.clone());
+    for known_count in [0, 2] {
+        let (cluster, signer) =
+            (create_cluster(&keys, &changes[..known_count]), keys.create_signer("terminal", 0, 0));
+        let timeout = Some(std::time::Duration::from_secs(120));
+        let client =
+            Client::new(cluster, signer, 0, ClientOptions { timeout, ..ClientOptions::default() });
+        let reference: Reference = "RENT".parse().unwrap();
+        let has_receipts = [
+            client.find_resolution(reservation).await.is_ok_and(|own| own.is_some()),
+            client.find_credit(BankId(1), reference.clone()).await.is_ok_and(|own| own.is_some()),
+            client.fetch_row_receipt(position).await.is_ok(),
+            client.look_up_reference(reference).await.is_ok_and(|own| own.receipt.is_some()),
+        ];
+        assert_eq!(has_receipts, [known_count == 0; 4]);
+        let limit = std::time::Duration::from_secs(if known_count == 0 { 120 } else { 1 });
+        let result = tokio::time::timeout(limit, client.wait_for_resolution(reservation)).await;
+        assert_eq!(result.is_ok_and(|own| own.is_ok()), known_count == 0);
+    }
+}

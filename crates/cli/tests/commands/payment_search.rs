@@ -28,7 +28,7 @@ fn a_uetr_is_found_in_upper_case() {
 }
 
 #[test]
-fn a_funding_order_is_found_before_and_after_a_snapshot() {
+fn a_funding_order_is_found_before_and_after_a_snapshot_but_is_no_payment() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = Testnet::start_cluster(path);
@@ -44,14 +44,20 @@ fn a_funding_order_is_found_before_and_after_a_snapshot() {
     );
     let result = run_wulan(path, "fund --account 0-1 --key agent.key --amount 5 --reference T1", 0);
     let receipt = &result["receipt"];
-    assert_eq!(run_wulan(path, &format!("{FIND} T1"), 0)["receipts"][0]["proof"], receipt["proof"]);
+    let check_search = || {
+        let result = run_wulan(path, &format!("{FIND} T1"), 5);
+        assert_eq!(result["funding_orders"][0]["proof"], receipt["proof"]);
+        assert_eq!(result["status"], "funding_order");
+        assert_eq!(result["receipts"], serde_json::json!([]));
+    };
+    check_search();
     wait_until("replica 0 has a snapshot after the order", || {
         run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 1", 0);
         let output = create_command(path, "status --home bank-0").output().unwrap();
         let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
         status["snapshot_height"].as_u64() >= receipt["certificate"]["header"]["height"].as_u64()
     });
-    assert_eq!(run_wulan(path, &format!("{FIND} T1"), 0)["receipts"][0]["proof"], receipt["proof"]);
+    check_search();
     run_wulan(path, "find-payment --home bank-0 --bank 3 --reference T1", 5);
     run_wulan(path, &format!("{FIND} T2"), 3);
 }

@@ -241,7 +241,10 @@ impl Client {
                 (None, Some(error)) if is_too_old(error) && is_resolution(row) => {
                     pruned_positions.push(position);
                     receipts.push(match needs_receipts {
-                        true => Some(self.fetch_row_receipt(position).await?),
+                        true => match self.fetch_unconfirmed_receipt(position).await? {
+                            receipt if is_receipt_of_row(&receipt, row) => Some(receipt),
+                            _ => return Err(ClientError::FalseRow(position)),
+                        },
                         false => None,
                     });
                 }

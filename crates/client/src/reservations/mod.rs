@@ -142,9 +142,15 @@ impl Client {
             poll.receive_result().await?;
             let answers = poll.list_answers();
             let is_open = answers.len() >= poll.get_threshold(Threshold::ExecutionResult);
-            let receipt = answers.into_iter().cloned().flat_map(list_resolutions).next();
-            if receipt.is_some() || is_open {
-                return Ok(receipt);
+            let receipts = Vec::from_iter(answers.into_iter().cloned().flat_map(list_resolutions));
+            for receipt in receipts {
+                match self.require_confirmation(&receipt).await {
+                    Err(ClientError::ForgedReceipt(_)) => {}
+                    result => return result.map(|()| Some(receipt)),
+                }
+            }
+            if is_open {
+                return Ok(None);
             }
         }
     }

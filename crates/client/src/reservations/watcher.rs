@@ -109,7 +109,8 @@ impl Client {
             match result {
                 Ok(Ok(answer)) => {
                     round.has_answer = true;
-                    for receipt in list_resolutions(answer) {
+                    let receipts = Vec::from_iter(list_resolutions(answer));
+                    for receipt in self.filter_confirmed_receipts(receipts).await {
                         let resolution = receipt.proof.entry.operation.get_resolution();
                         let senders = resolution.and_then(|own| waiters.remove(&own.reservation));
                         let senders = senders.unwrap_or_default();

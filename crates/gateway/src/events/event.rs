@@ -152,8 +152,7 @@ impl EventWriter<'_> {
         let document = (remittance.and_then(Remittance::get_text))
             .and_then(|text| Document::parse_remittance(text).ok())
             .filter(|own| own.is_message_of(&row.entry.operation, self.settings.rules.currency))
-            .filter(|own| !own.has_other_payer(sender, &self.settings.account_map))
-            .filter(|own| !own.has_other_payee(self.bank, &self.settings.account_map));
+            .filter(|own| !own.has_other_payer(sender, &self.settings.account_map));
         let readable = remittance.filter(|own| !own.is_encrypted());
         let content = match (&document, readable) {
             (Some(_), _) => "message",

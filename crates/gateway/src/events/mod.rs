@@ -154,7 +154,11 @@ impl EventStream {
                         let heights =
                             self.start.height..next.height.min(client.get_first_proven_height());
                         let read_day_heights = |day| client.read_day_heights(bank, day);
-                        events.extend(self.old_days.list_closes(heights, read_day_heights).await?);
+                        let closes = self.old_days.list_closes(heights, read_day_heights).await;
+                        if closes.as_ref().is_err_and(ClientError::is_transient) {
+                            tokio::time::sleep(RETRY_DELAY).await;
+                        }
+                        events.extend(closes?);
                         events.sort_by_key(|event| event.position);
                     }
                     let text = self.order.format_page(std::mem::take(events), next);

@@ -15,6 +15,8 @@ pub(super) struct OldDays {
     queried_count: Day,
     /// `days` lacks no end of a readable day below this height.
     end_height: Height,
+    /// The first day since the last readable one that an absent member may have, with its error.
+    unavailable_day: Option<(Day, ClientError)>,
 }
 
 impl OldDays {
@@ -29,12 +31,24 @@ impl OldDays {
         }
         while self.end_height < heights.end {
             let day = self.queried_count + 1;
-            match read_day_heights(day).await {
+            let result = read_day_heights(day).await;
+            if !result.as_ref().is_err_and(ClientError::is_pruning)
+                && let Some((first_day, error)) = self.unavailable_day.take()
+                // The opening height is the end of the previous day, and follows all earlier ends.
+                && !result.as_ref().is_ok_and(|own| first_day + 1 == day || own.0 < heights.start)
+            {
+                self.queried_count = first_day - 1;
+                return Err(error);
+            }
+            match result {
                 Ok((opening_height, closing_height)) => {
                     self.days.extend([(opening_height, day - 1), (closing_height, day)]);
                     self.end_height = closing_height + 1;
                 }
                 Err(ClientError::Refused(Refusal::PeriodOpen)) => self.end_height = Height::MAX,
+                Err(error @ ClientError::ArchivesUnavailable { .. }) => {
+                    self.unavailable_day.get_or_insert((day, error));
+                }
                 // The day's first blocks are gone, but the next day's opening height is its end.
                 Err(error) if error.is_pruning() => {}
                 Err(error) => return Err(error),
@@ -63,5 +77,28 @@ async fn each_old_day_closes_in_the_page_that_passes_its_last_block() {
         for close in closes {
             assert!(close.text.contains(&format!("day=\"{}\"", close.position.height / 10)));
         }
+    }
+}
+
+#[tokio::test]
+async fn an_outage_delays_a_close_whose_height_no_later_day_states() {
+    let read_day_heights = async |day: Day, unavailable_count| match day {
+        _ if day <= unavailable_count => {
+            Err(ClientError::ArchivesUnavailable { height: 0, replicas: vec![3] })
+        }
+        1..=3 => Ok((10 * Height::from(day - 1), 10 * Height::from(day))),
+        _ => Err(ClientError::Refused(Refusal::PeriodOpen)),
+    };
+    for (unavailable_count, start, is_delayed, close_count) in
+        [(1, 5, false, 3), (2, 5, true, 3), (2, 25, false, 1), (3, 25, true, 1)]
+    {
+        let mut days = OldDays::default();
+        let mut result =
+            days.list_closes(start..99, |day| read_day_heights(day, unavailable_count)).await;
+        assert_eq!(result.is_err(), is_delayed, "{unavailable_count} days from height {start}");
+        if is_delayed {
+            result = days.list_closes(start..99, |day| read_day_heights(day, 0)).await;
+        }
+        assert_eq!(result.unwrap().len(), close_count);
     }
 }

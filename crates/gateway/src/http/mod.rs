@@ -56,11 +56,12 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
     let has_tls = tls_files.is_some();
     ensure!(has_tls || address.ip().is_loopback(), "{address} is not on loopback, so it needs TLS");
     let acceptor = tls_files.map(|files| {
-        watch_acceptor(move || {
+        watch_acceptor(move |is_reload| {
             create_tls_acceptor(
                 &files.certificate_file,
                 &files.key_file,
                 Some(&files.client_ca_file),
+                is_reload,
             )
         })
     });

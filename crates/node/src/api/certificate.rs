@@ -8,7 +8,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::watch;
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use tokio_rustls::rustls::pki_types::pem::PemObject;
-use tokio_rustls::rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use tokio_rustls::rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, TrustAnchor};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
 
@@ -80,11 +80,25 @@ fn create_root_store(
     Ok(store)
 }
 
+/// With `is_reload`, a file of only blank lines and comments revokes every authority.
+fn read_client_roots(path: &Path, is_reload: bool) -> Result<RootCertStore> {
+    let is_blank = |line: &str| line.trim().is_empty() || line.starts_with('#');
+    if !(is_reload && std::fs::read_to_string(path).is_ok_and(|pem| pem.lines().all(is_blank))) {
+        return create_root_store(&read_chain(path)?, path);
+    }
+    tracing::warn!("{} has no certificate, so every client is refused", path.display());
+    // The verifier requires a trust anchor. One without a public key verifies no signature.
+    let [subject, subject_public_key_info] = [Der::from_slice(&[]), Der::from_slice(&[])];
+    let anchor = TrustAnchor { subject, subject_public_key_info, name_constraints: None };
+    Ok(RootCertStore { roots: vec![anchor] })
+}
+
 /// Serves TLS 1.3. With `client_ca_path`, a client needs a certificate from an authority in that file.
 pub fn create_tls_acceptor(
     certificate_path: &Path,
     key_path: &Path,
     client_ca_path: Option<&Path>,
+    is_reload: bool,
 ) -> Result<HttpAcceptor> {
     let certificates = read_chain(certificate_path)?;
     // `with_single_cert` parses only the leaf, and its parser would refuse an X.509 v1 root.
@@ -95,7 +109,7 @@ pub fn create_tls_acceptor(
     let provider = Arc::new(aws_lc_rs::default_provider());
     let verifier = match client_ca_path {
         Some(path) => {
-            let roots = create_root_store(&read_chain(path)?, path)?;
+            let roots = read_client_roots(path, is_reload)?;
             WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?
         }
         None => WebPkiClientVerifier::no_client_auth(),
@@ -115,10 +129,11 @@ pub fn create_tls_acceptor(
 }
 
 /// After each SIGHUP, the receiver has the next result of `create_acceptor`, unless that fails.
+/// Its argument is `is_reload`.
 pub fn watch_acceptor(
-    create_acceptor: impl Fn() -> Result<HttpAcceptor> + Send + 'static,
+    create_acceptor: impl Fn(bool) -> Result<HttpAcceptor> + Send + 'static,
 ) -> Result<watch::Receiver<HttpAcceptor>> {
-    let (sender, receiver) = watch::channel(create_acceptor()?);
+    let (sender, receiver) = watch::channel(create_acceptor(false)?);
     let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
     let mut hangups = {
         let _guard = runtime.enter();
@@ -126,7 +141,7 @@ pub fn watch_acceptor(
     };
     spawn_thread("certificate", move || {
         while runtime.block_on(hangups.recv()).is_some() {
-            match create_acceptor() {
+            match create_acceptor(true) {
                 Ok(acceptor) => {
                     sender.send_replace(acceptor);
                     tracing::info!("reloaded the API's certificate");
@@ -144,10 +159,10 @@ pub(crate) fn watch_certificate(
 ) -> Result<Option<watch::Receiver<HttpAcceptor>>> {
     let Some(address) = config.listen_address else { return Ok(None) };
     match (config.tls_certificate_file.clone(), config.tls_key_file.clone()) {
-        (Some(certificate_path), Some(key_path)) => {
-            watch_acceptor(move || create_tls_acceptor(&certificate_path, &key_path, None))
-                .map(Some)
-        }
+        (Some(certificate_path), Some(key_path)) => watch_acceptor(move |is_reload| {
+            create_tls_acceptor(&certificate_path, &key_path, None, is_reload)
+        })
+        .map(Some),
         (None, None) if address.ip().is_loopback() => Ok(None),
         (None, None) => bail!(
             "api.listen_address {address} is not on loopback, so it needs api.tls_certificate_file and api.tls_key_file"

@@ -6,11 +6,11 @@ use std::io::Cursor;
 use anyhow::{Context, Result, ensure};
 use wulan_types::{BankId, Currency, Operation, RecallKind, ReferencedTransfer};
 
-use super::agents::{Agent, find_unresolved_agent, has_other_bank};
+use super::agents::{Agent, find_agent_account, find_unresolved_agent, has_other_bank};
 use super::content::format_remittance;
 use super::elements::check_elements;
 use super::kind::MessageKind;
-use super::named_elements::{CheckedPaths, ORIGINAL_AMOUNT_PATHS};
+use super::named_elements::{CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS};
 use super::record::Record;
 use super::references::{TransactionIds, parse_reference, read_ids};
 use super::xml_reader::MessageReader;
@@ -189,18 +189,14 @@ impl Document {
     /// Returns whether it names another bank than `bank` as the one that sends it. A hub that repeats
     /// that agent in its answer would otherwise answer the other bank's payment.
     pub fn has_other_payer(&self, bank: BankId, account_map: &AccountMap) -> bool {
-        self.has_other_agent(0, bank, account_map)
-    }
-
-    /// Like [`Self::has_other_payer`], for the bank that receives it.
-    pub fn has_other_payee(&self, bank: BankId, account_map: &AccountMap) -> bool {
-        self.has_other_agent(1, bank, account_map)
-    }
-
-    fn has_other_agent(&self, side: usize, bank: BankId, account_map: &AccountMap) -> bool {
-        let paths = &CheckedPaths::new(self.kind, &self.transaction).agents[side];
-        [&self.header, &self.transaction]
-            .iter()
+        let records = [&self.header, &self.transaction];
+        let has_own_instructing_agent = records.iter().any(|record| {
+            find_agent_account(record, &["InstgAgt"], account_map)
+                .is_some_and(|own| own.bank == bank)
+        });
+        let [mut paths, _] = CheckedPaths::new(self.kind, &self.transaction).agents;
+        paths.retain(|&path| path != FIRST_RETURN_AGENT_PATH || !has_own_instructing_agent);
+        (records.iter())
             .any(|record| paths.iter().any(|path| has_other_bank(record, path, bank, account_map)))
     }
 

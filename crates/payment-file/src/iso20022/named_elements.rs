@@ -7,12 +7,17 @@ use super::record::Record;
 
 /// These have the names of other agents and payments, and follow the document's own.
 const NESTED_MESSAGE_NAMES: [&str; 2] = ["SplmtryData", "UndrlygCstmrCdtTrf"];
+/// A follow-up of a cover payment may have no other agents than those of the customers' transfer.
+const UNDERLYING_AGENT_PATHS: [&str; 2] =
+    ["UndrlygCstmrCdtTrf/DbtrAgt", "UndrlygCstmrCdtTrf/CdtrAgt"];
+/// The first agent of a return, which may precede the sending bank.
+pub(super) const FIRST_RETURN_AGENT_PATH: &str = "RtrChain/DbtrAgt";
 pub(super) const ORIGINAL_AMOUNT_PATHS: [&str; 2] =
     ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 
 /// Paths in the header and in the transaction.
 pub(super) struct CheckedPaths {
-    /// The agents that must be the sending bank, and those that must be the receiving one.
+    /// The agents that must be the sending bank, and those of the receiving side.
     pub agents: [Vec<&'static str>; 2],
     /// Amounts and ids, which only the transaction has.
     values: Vec<&'static str>,
@@ -26,17 +31,24 @@ impl CheckedPaths {
     pub fn new(kind: MessageKind, transaction: &Record) -> Self {
         // In a pacs.009 the parties are banks, which need no agent.
         let select_party = |agent: &'static str, party| {
-            let has_agent = transaction.list_element_paths().any(|path| path == agent);
-            if kind == MessageKind::BankTransfer && !has_agent { party } else { agent }
+            if kind != MessageKind::BankTransfer {
+                return vec![agent];
+            }
+            let has_element = transaction.list_element_paths().any(|path| path == agent);
+            let fields = transaction.list_fields(&[agent, "/"].concat());
+            let is_empty = fields.iter().all(|(_, text)| text.is_empty());
+            Vec::from_iter(
+                has_element.then_some(agent).into_iter().chain(is_empty.then_some(party)),
+            )
         };
         let (payer, payee) = ("OrgnlTxRef/DbtrAgt", "OrgnlTxRef/CdtrAgt");
         let (mut senders, mut receivers) = match kind {
             MessageKind::Return => {
-                (vec![payee, "RtrChain/DbtrAgt"], vec![payer, "RtrChain/CdtrAgt"])
+                (vec![payee, FIRST_RETURN_AGENT_PATH], vec![payer, "RtrChain/CdtrAgt"])
             }
             MessageKind::Recall => (vec!["Assgnr", payer], vec!["Assgne", payee]),
             MessageKind::RecallAnswer => (vec!["Assgnr", payee], vec!["Assgne", payer]),
-            _ => (vec![select_party("DbtrAgt", "Dbtr")], vec![select_party("CdtrAgt", "Cdtr")]),
+            _ => (select_party("DbtrAgt", "Dbtr"), select_party("CdtrAgt", "Cdtr")),
         };
         senders.push("InstgAgt");
         receivers.push("InstdAgt");
@@ -58,7 +70,8 @@ impl CheckedPaths {
         let structure_names = [layout.root, layout.header, layout.transaction];
         let agents = || self.agents.iter().flatten();
         let names = Vec::from_iter(agents().chain(&self.values).map(|path| get_name(path)));
-        let mut found_names = Vec::new();
+        // `nested_names` have occurred only in a nested message, so no checked element may follow.
+        let (mut found_names, mut nested_names) = (Vec::new(), Vec::new());
         for record in records {
             let (is_transaction, mut found_paths) = (record.name == layout.transaction, Vec::new());
             for path in record.list_element_paths() {
@@ -71,13 +84,20 @@ impl CheckedPaths {
                 let is_checked = (agents().any(|&own| own == path)
                     && (is_transaction || record.name == layout.header))
                     || (is_transaction && self.values.contains(&path));
-                if is_checked && !found_paths.contains(&path) {
+                if is_checked && !found_paths.contains(&path) && !nested_names.contains(&name) {
                     found_paths.push(path);
                     found_names.push(name);
-                } else if !(found_names.contains(&name)
-                    && path.split('/').any(|own| NESTED_MESSAGE_NAMES.contains(&own)))
-                {
+                } else if !path.split('/').any(|own| NESTED_MESSAGE_NAMES.contains(&own)) {
                     return false;
+                } else if !found_names.contains(&name) {
+                    let is_underlying_agent = !kind.is_transfer()
+                        && UNDERLYING_AGENT_PATHS.iter().any(|own| path.ends_with(own));
+                    // Beside a UETR, the TxId is not the reference.
+                    let is_unused_id = name == "TxId" && found_names.contains(&"UETR");
+                    if !is_underlying_agent && !is_unused_id {
+                        return false;
+                    }
+                    nested_names.push(name);
                 }
             }
         }

@@ -35,7 +35,7 @@ const REPORT_DELAY: Duration = Duration::from_millis(500);
 pub struct FindPaymentArguments {
     #[arg(long, value_parser = Reference::parse_for_lookup)]
     reference: Reference,
-    /// The payer's bank, or that of a funding order's account
+    /// The payer's bank
     #[arg(long, value_name = "INDEX")]
     bank: BankId,
     /// The first day to search, in UTC [default: that of the first block]
@@ -59,6 +59,8 @@ struct SearchResult<'a> {
     status: &'a str,
     message: &'a str,
     receipts: &'a [Receipt],
+    /// The settlement agent's orders with an equal reference, which are no payments of the bank.
+    funding_orders: &'a [Receipt],
     missing_heights: &'a [RangeInclusive<Height>],
     /// The last searched block.
     last_height: Height,
@@ -126,7 +128,7 @@ impl SearchRequest<'_> {
             anyhow::Ok(status.map(|own| own.certified_height))
         };
         let is_final = |search: &IndexSearch| {
-            search.has_end() || !search.findings.list_settlements(self.bank).is_empty()
+            search.has_end() || !search.findings.list_settlements().is_empty()
         };
         let height = fetch_height()?;
         let search = self.search_indexes(height.unwrap_or(0), false)?;
@@ -160,7 +162,7 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     let search = Search { history: &history, bank, references, heights };
     let has_own_indexes = own_home.is_some() && !history.is_archive_copy;
     let has_end = end_height == Some(last_height);
-    if findings.list_settlements(bank).is_empty()
+    if findings.list_settlements().is_empty()
         && findings.missing_heights.is_empty()
         && has_end
         && !has_own_indexes
@@ -172,17 +174,18 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
     } else {
         search.search_fundings(&mut findings)?;
     }
-    let (receipts, reservation) =
-        (findings.list_settlements(bank), findings.find_open_reservation());
+    let (receipts, reservation) = (findings.list_settlements(), findings.find_open_reservation());
     // A search that has found a settlement does not wait for the end of the period.
     let lacks_end = end_height.is_none() && receipts.is_empty();
     if lacks_end || end_height > Some(last_height) {
         findings.missing_heights.insert(last_height + 1..=end_height.unwrap_or(last_height + 1));
     }
-    let other_bank = findings.find_funded_bank().filter(|&own| own != bank);
+    let funding_orders = findings.list_funding_orders();
     let missing_heights = Vec::from_iter(findings.missing_heights);
-    if let Some(invalid) =
-        receipts.iter().find(|receipt| !receipt.verify_proof(history.key_history.get_committee()))
+    if let Some(invalid) = receipts
+        .iter()
+        .chain(&funding_orders)
+        .find(|receipt| !receipt.verify_proof(history.key_history.get_committee()))
     {
         let height = invalid.certificate.header.height;
         let message = format!("the matching entry in block {height} lacks a valid proof");
@@ -190,13 +193,13 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
             RequestResult::new(Status::Invalid, None, message).print_with_advice("", printer)
         );
     }
-    let (status, exit) =
-        match (receipts.is_empty(), missing_heights.is_empty() && other_bank.is_none()) {
-            (false, _) => ("settled", Exit::Success),
-            (true, _) if reservation.is_some() => ("reserved", Exit::Unknown),
-            (true, true) => ("not_found", Exit::Rejected),
-            (true, false) => ("unknown", Exit::Unknown),
-        };
+    let (status, exit) = match (receipts.is_empty(), missing_heights.is_empty()) {
+        (false, _) => ("settled", Exit::Success),
+        (true, _) if reservation.is_some() => ("reserved", Exit::Unknown),
+        (true, _) if !funding_orders.is_empty() => ("funding_order", Exit::Unknown),
+        (true, true) => ("not_found", Exit::Rejected),
+        (true, false) => ("unknown", Exit::Unknown),
+    };
     let mut message = format!(
         "{} settled with reference {:?} of bank {bank}, in a history up to height {last_height}",
         receipts.len(),
@@ -209,8 +212,9 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         let (start, end, count) = (first.start(), first.end(), missing_heights.len());
         message += &format!("; blocks {start} to {end} are not readable (gap 1 of {count})");
     }
-    if let Some(other_bank) = other_bank {
-        message += &format!("; a funding order for bank {other_bank} has that reference");
+    for position in funding_orders.iter().map(Receipt::get_position) {
+        message +=
+            &format!("; the settlement agent's funding order at {position} has an equal reference");
     }
     if lacks_end {
         message += "; later blocks may exist, since no current replica runs in this home: start it, or end the period with --until or --until-height";
@@ -230,6 +234,7 @@ pub fn run_find_payment(arguments: FindPaymentArguments, printer: Printer) -> Re
         status,
         message: &message,
         receipts: &receipts,
+        funding_orders: &funding_orders,
         missing_heights: &missing_heights,
         last_height,
     };

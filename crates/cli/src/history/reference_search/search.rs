@@ -27,6 +27,10 @@ pub struct Findings {
     pub missing_heights: RangeInclusiveSet<Height>,
 }
 
+fn is_funding_order(receipt: &Receipt) -> bool {
+    matches!(receipt.proof.entry.operation, Operation::Funding(_))
+}
+
 impl Findings {
     pub fn merge_findings(&mut self, other: Self) {
         self.receipts.extend(other.receipts);
@@ -35,21 +39,17 @@ impl Findings {
         self.receipts.dedup_by_key(|receipt| receipt.get_position());
     }
 
-    /// Lists the transfers and returns, and the funding orders for an account of `bank`.
-    pub fn list_settlements(&self, bank: BankId) -> Vec<Receipt> {
-        let is_settlement = |receipt: &&Receipt| match &receipt.proof.entry.operation {
-            Operation::Funding(order) => order.account.bank == bank,
-            _ => receipt.proof.entry.outcome == Outcome::Settled,
+    /// Lists the settled transfers and returns.
+    pub fn list_settlements(&self) -> Vec<Receipt> {
+        let is_settlement = |receipt: &&Receipt| {
+            !is_funding_order(receipt) && receipt.proof.entry.outcome == Outcome::Settled
         };
         self.receipts.iter().filter(is_settlement).cloned().collect()
     }
 
-    /// Returns the bank of a funding order's account. The references of orders belong to no bank.
-    pub fn find_funded_bank(&self) -> Option<BankId> {
-        self.receipts.iter().find_map(|receipt| match &receipt.proof.entry.operation {
-            Operation::Funding(order) => Some(order.account.bank),
-            _ => None,
-        })
+    /// The references of funding orders are the settlement agent's, and belong to no bank.
+    pub fn list_funding_orders(&self) -> Vec<Receipt> {
+        self.receipts.iter().filter(|receipt| is_funding_order(receipt)).cloned().collect()
     }
 
     /// Returns a reservation that no searched block ends.
@@ -85,7 +85,7 @@ impl Search<'_> {
     /// snapshot are read only if nothing else has settled.
     pub fn search_fundings(&self, findings: &mut Findings) -> Result<()> {
         let (is_recorded, first_height) = locate_funding(self.history, self.references);
-        if is_recorded || findings.list_settlements(self.bank).is_empty() {
+        if is_recorded || findings.list_settlements().is_empty() {
             let heights = first_height.max(*self.heights.start())..=*self.heights.end();
             findings.merge_findings(Search { heights, ..*self }.search_blocks()?);
         }

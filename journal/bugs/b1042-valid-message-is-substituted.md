@@ -1,0 +1,13 @@
+# B1042: Valid messages were accepted and then substituted
+
+**Found by.** A model that tested these fixes and had not written them.
+
+**Symptom.** A camt.056 or pacs.004 of a cover payment, and a pacs.004 whose `RtrChain` has a third member, got `ACTC` or `ACSC` and arrived as substitutes. Release 0.5.0 passed them on.
+
+**Cause.** The fixes of B860 and B861 allowed a checked name in a nested message only after the document's own element, and required each agent of both sides to be one of the two banks.
+
+**Fix.** A return, a recall or its answer may have its only agents in the underlying transfer, and a payment with a UETR may have its only `TxId` in a nested message. Neither may precede a checked element of that name. The receiving side's agents are not compared ([B1044](b1044-moved-bic-replaces-messages.md)), nor is `RtrChain/DbtrAgt` if `InstgAgt` is the sender.
+
+**Cost.** A hub must not take an underlying transfer's agents for the sender. A message is still substituted if another id or an amount occurs only in a nested message, or if it names another member as the sender in `OrgnlTxRef`, or in `RtrChain` without `InstgAgt`.
+
+**Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits.

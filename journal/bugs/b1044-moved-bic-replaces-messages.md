@@ -1,0 +1,13 @@
+# B1044: A moved BIC turned undelivered messages into substitutes
+
+**Found by.** A model that tested these fixes and had not written them.
+
+**Symptom.** A payment settled, its `CdtrAgt` then moved to another bank, and the payee's hub got a substitute without the creditor's IBAN.
+
+**Cause.** The fix of B861 compared the receiving side's agents with the present directory. The gateway has no earlier one.
+
+**Fix.** That comparison is gone, as in 0.5.0. The ledger verifies the credited account, and a receiving agent cannot make a message pass for another sender's. Those elements must still be unique.
+
+**Cost.** A message may name another member on the receiving side. The sender's agents are still compared with the present directory, so a moved BIC of the sender turns its undelivered messages into substitutes, as in 0.5.0.
+
+**Test.** Case 6 of `test_a_valid_message_is_passed_on`. The test of mutations now compares the location of the receiving side's agents instead of their values.
