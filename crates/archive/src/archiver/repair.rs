@@ -184,9 +184,17 @@ impl Archiver {
         self.state.lock().record_local_history(&local);
         let (mut heights, state) = (self.list_heights_to_repair(), self.state.lock());
         heights.extend(state.list_optional_heights());
-        heights.insert((state.last_height + 1).min(MAX_HEIGHT)..=MAX_HEIGHT);
+        let later_heights = HeightSet::from([(state.last_height + 1).min(MAX_HEIGHT)..=MAX_HEIGHT]);
+        heights.extend(later_heights.clone());
         drop(state);
         let mut result = self.repair_heights(&heights);
+        // The peers do not upload their latest segment at the same instant.
+        let incomplete = &self.list_heights_to_repair() & &later_heights;
+        let last_height = self.state.lock().last_height;
+        if result.is_ok() && incomplete.contains(&last_height) {
+            std::thread::sleep(MIN_RETRY_DELAY);
+            result = self.repair_heights(&incomplete);
+        }
         let unreadable_time =
             self.state.lock().unreadable_since.values().max().map(Instant::elapsed);
         let delay = unreadable_time.and_then(|time| self.unreadable_timeout.checked_sub(time));

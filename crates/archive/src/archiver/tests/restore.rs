@@ -1,6 +1,7 @@
 //! An empty archive whose blocks only other members' archives hold.
 
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use wulan_storage::history::{HistoryReader, MemorySource, Segment, SegmentFile, SegmentSource};
@@ -9,7 +10,7 @@ use wulan_types::{Batch, Height, Outcome, Rejection, Request};
 
 use super::harness::*;
 use crate::store::create_segment;
-use crate::{CheckDepth, Heights, SegmentCatalog};
+use crate::{ArchiveStore, CheckDepth, Heights, SegmentCatalog};
 
 struct LyingArchive {
     list_heights: fn(Height) -> Option<Heights>,
@@ -174,4 +175,36 @@ fn partial_batch_is_attested_only_in_its_full_form() {
         assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=10]);
         assert!(archive.create_reader().read_batch(10, &batch.id).unwrap().is_full());
     }
+}
+
+/// Lists no segment until `trigger_path` exists.
+struct LateArchive {
+    store: ArchiveStore,
+    trigger_path: PathBuf,
+}
+
+impl SegmentCatalog for LateArchive {
+    fn find_segment(&self, height: Height) -> io::Result<Option<Segment>> {
+        if self.trigger_path.exists() { self.store.find_segment(height) } else { Ok(None) }
+    }
+
+    fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource> {
+        self.store.open_source(segment)
+    }
+}
+
+#[test]
+fn restore_completes_a_latest_segment_that_one_peer_has_uploaded_first() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_empty_archive(PAYEE);
+    *archive.member.history.lock() = Default::default();
+    archive.restart_process();
+    let [early, late] = [2, 3].map(|id| chain.create_full_archive(id));
+    archive.add_peer(&early);
+    archive.member.peers.lock().push(Arc::new(LateArchive {
+        store: late.archiver.store.clone(),
+        trigger_path: archive.get_path(7..=9, SegmentFile::Blocks),
+    }));
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
 }
