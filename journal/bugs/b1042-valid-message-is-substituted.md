@@ -10,4 +10,4 @@
 
 **Cost.** A hub must not take an underlying transfer's agents for the sender. A message is still substituted if another id or an amount occurs only in a nested message, or if it names another member as the sender in `OrgnlTxRef`, or in `RtrChain` without `InstgAgt`.
 
-**Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits.
+**Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits. `test_an_id_that_only_supplementary_data_has_is_passed_on` is expected to fail.

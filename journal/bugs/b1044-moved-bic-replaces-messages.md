@@ -10,4 +10,4 @@
 
 **Cost.** A message may name another member on the receiving side. The sender's agents are still compared with the present directory, so a moved BIC of the sender turns its undelivered messages into substitutes, as in 0.5.0.
 
-**Test.** Case 6 of `test_a_valid_message_is_passed_on`. The test of mutations now compares the location of the receiving side's agents instead of their values.
+**Test.** Case 6 of `test_a_valid_message_is_passed_on`. The test of mutations now compares the location of the receiving side's agents instead of their values. `test_a_message_outlasts_a_move_of_its_senders_bic` is expected to fail.

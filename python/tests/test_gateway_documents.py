@@ -240,3 +240,22 @@ def test_a_quiet_gateway_follows_the_directory_in_events_and_payments(network, t
         event = next(own for own in events if own.get("reference") == uetr)
         events.close()
     assert (network.read_credit("3-7"), event.get("content")) == (100, "substitute")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1042")
+def test_an_id_that_only_supplementary_data_has_is_passed_on(network):
+    edits = {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}
+    assert read_content(network, "recall", create_uetr(9_001), edits) == "message"
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="B1044")
+def test_a_message_outlasts_a_move_of_its_senders_bic(network, tmp_path):
+    bic, uetr = "FFFFDEFFXXX", create_uetr(9_002)
+    network.submit_proposal(tmp_path, "agents", "--set", f"{bic}={SENDER}-8")
+    document = format_document("payment", uetr).replace(BICS[SENDER], bic)
+    send_documents(network, "payment", {uetr: document})
+    (tmp_path / "later").mkdir()
+    network.submit_proposal(tmp_path / "later", "agents", "--set", f"{bic}=3-8")
+    time.sleep(DIRECTORY_DELAY_S + 2)
+    events = Hub(network.gateway_urls[RECEIVER]).stream_events()
+    assert next(own for own in events if own.get("reference") == uetr).get("content") == "message"
