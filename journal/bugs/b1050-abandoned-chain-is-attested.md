@@ -6,8 +6,8 @@
 
 **Cause.** The fix of B1011 kept the divergence only in memory, and compared only with retained blocks. Nothing compared a segment's parent with the previous segment.
 
-**Fix.** The inventory records the divergence, until that height is gone from the archive or matches the data directory. Each inspection also compares a proven segment with both neighbours. `find-payment` refuses the home's archive while the record exists.
+**Fix.** The inventory records the divergence, until that height is gone from the archive or matches the data directory. Each inspection also compares a proven segment with both neighbours. While the record exists, only `audit` of the offline commands reads the home's archive, so `find-payment` reports pruned heights as missing.
 
 **Cost and limits.** Each inspection reads two more footers and tables. An archive that was stopped until pruning had passed its end notices only once it has the next segment, and serves its blocks until then.
 
-**Tests.** `divergence_outlasts_pruning_and_a_restart` and `segments_of_two_chains_are_not_attested`.
+**Tests.** `divergence_outlasts_pruning_and_a_restart`, `segments_of_two_chains_are_not_attested` and `test_search_ignores_the_archive_of_an_abandoned_chain`.

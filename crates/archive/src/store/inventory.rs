@@ -75,10 +75,9 @@ impl ArchiveStore {
         Ok(self.read_inventory()?.proven_heights)
     }
 
-    /// Fails if the archive process has found blocks of two chains.
-    pub fn check_divergence(&self) -> io::Result<()> {
-        let message = self.read_inventory().ok().and_then(|own| own.describe_divergence());
-        message.map_or(Ok(()), |message| Err(io::Error::other(message)))
+    /// Returns whether the archive process has recorded blocks of two chains.
+    pub fn has_diverged(&self) -> bool {
+        self.read_inventory().is_ok_and(|inventory| inventory.diverged_height.is_some())
     }
 
     pub(crate) fn write_inventory(&self, inventory: &impl Serialize) -> io::Result<()> {

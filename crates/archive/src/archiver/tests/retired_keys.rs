@@ -301,7 +301,7 @@ fn divergence_outlasts_pruning_and_a_restart() {
     let error = archive.archiver.upload_segments().unwrap_err().to_string();
     assert!(error.contains("another block 9"), "{error}");
     assert!(!archive.get_status().is_available);
-    assert!(archive.archiver.store.check_divergence().is_err());
+    assert!(archive.archiver.store.has_diverged());
 }
 
 #[test]

@@ -59,9 +59,7 @@ fn find_decision(reader: &dyn HistoryReader, epoch: Epoch) -> Result<Option<Cert
 }
 
 pub fn run_explain(arguments: ExplainArguments, printer: Printer) -> Result<Exit> {
-    let history = arguments.source.open_history()?;
-    history.check_divergence()?;
-    let StoredHistory { genesis, key_history, reader, .. } = history;
+    let StoredHistory { genesis, key_history, reader, .. } = arguments.source.open_history()?;
     let (_, latest_epoch) = find_epoch_start(&*reader, Epoch::MAX)?;
     let latest_epoch = latest_epoch.context("the history holds no block yet")?;
     let epoch = arguments.epoch.unwrap_or(latest_epoch);

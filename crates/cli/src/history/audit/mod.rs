@@ -49,7 +49,7 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
     }
     let (mut printed_heights, mut last_totals) = (None, None::<report::AuditTotals>);
     loop {
-        let history = match (source.open_history(), &last_totals) {
+        let history = match (source.open_audited_history(), &last_totals) {
             (Err(error), Some(totals)) => {
                 // A volume that has been readable may return.
                 if printed_heights.take().is_some() {

@@ -62,7 +62,6 @@ pub fn open_current_history(source: &SourceArguments, min_height: Height) -> Res
     let mut deadline = None;
     loop {
         let history = source.open_history()?;
-        history.check_divergence()?;
         if history.get_stored_height() >= min_height
             || Instant::now() > *deadline.get_or_insert(Instant::now() + WRITE_TIMEOUT)
         {

@@ -38,10 +38,7 @@ impl StoredHistory {
 
     /// An older copy ends before the blocks that prove it.
     fn is_proven_by_own_archive(&self, certificate: &BlockCertificate) -> bool {
-        let open_history = || {
-            let own = Self::open(&self.home_directory, None).ok();
-            own.filter(|own| own.check_divergence().is_ok()).map(Box::new)
-        };
+        let open_history = || Self::open(&self.home_directory, None).ok().map(Box::new);
         self.is_archive_copy
             && (self.own_history.get_or_init(open_history).as_ref())
                 .and_then(|own| own.read_verified_block(certificate.header.height))

@@ -38,6 +38,11 @@ impl SourceArguments {
         StoredHistory::open(&self.home.home_directory, self.archive.as_deref())
     }
 
+    /// Also reads a diverged archive, so that the audit reports its blocks.
+    pub fn open_audited_history(&self) -> Result<StoredHistory> {
+        StoredHistory::open_sources(&self.home.home_directory, self.archive.as_deref(), true)
+    }
+
     /// Returns the home if it has the keys of a node.
     pub fn open_home(&self) -> Option<Home> {
         Home::open(&self.home.home_directory).ok()
@@ -119,7 +124,16 @@ fn open_data_directory(
 }
 
 impl StoredHistory {
+    /// Omits the home's archive if that has blocks of another chain, so pruned heights are missing.
     pub fn open(home_directory: &Path, archive_location: Option<&str>) -> Result<Self> {
+        Self::open_sources(home_directory, archive_location, false)
+    }
+
+    fn open_sources(
+        home_directory: &Path,
+        archive_location: Option<&str>,
+        includes_diverged_archive: bool,
+    ) -> Result<Self> {
         let (config, genesis) = Home::read_public_files(home_directory)?;
         let data_directory = config.data_directory.clone().unwrap_or_default();
         let cluster_id = genesis.compute_cluster_id();
@@ -135,10 +149,13 @@ impl StoredHistory {
         }
         let is_required =
             archive_location.is_some() || has_archive(home_directory, &config.archive);
-        let archives = Archives::open(&archive_config, is_required, cluster_id, member)?;
+        let mut archives = Archives::open(&archive_config, is_required, cluster_id, member)?;
         if let (Some(archive), Some(member), None) = (&archives.current, member, copy) {
             let bank = key_history.get_committee().get_bank(member);
             archive.store.check_identity(ArchiveIdentity::new(cluster_id, bank))?;
+        }
+        if copy.is_none() && !includes_diverged_archive {
+            archives.current.take_if(|archive| archive.store.has_diverged());
         }
         let mut reader: Arc<dyn HistoryReader> = directory.clone();
         if let Some(archive_reader) = archives.create_reader(cluster_id) {
@@ -172,12 +189,6 @@ impl StoredHistory {
             home_directory: home_directory.into(),
             own_history: OnceLock::new(),
         })
-    }
-
-    /// Fails if the home's archive has blocks of another chain than the data directory.
-    pub fn check_divergence(&self) -> Result<()> {
-        let own = self.archives.current.as_ref().filter(|_| !self.is_archive_copy);
-        Ok(own.map_or(Ok(()), |archive| archive.store.check_divergence())?)
     }
 
     pub fn get_stored_height(&self) -> Height {
