@@ -438,8 +438,12 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     archives = [new.start_process(f"archive --home {bank}", "archives") for bank in BANKS]
     if any("block is void" in (new.directory / f"{bank}.txt").read_text() for bank in BANKS):
         raise RuntimeError("the upgrade has discarded a logged block")
-    # The key asks the members for a confirmation, if a signer's keys have been replaced since.
-    new.send_request("verify-receipt receipt.json", "terminal.key")
+    result = new.run_command("verify-receipt receipt.json --genesis genesis.json", None)
+    if result.get("has_retired_signers"):
+        # The key asks the members for a confirmation.
+        result = new.send_request("verify-receipt receipt.json", "terminal.key")
+    if result["status"] != "settled":
+        raise RuntimeError(f"the old receipt does not verify: {result}")
     check_payment_file(new, amounts)
     new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
