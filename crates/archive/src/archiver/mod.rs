@@ -296,8 +296,8 @@ impl Service for Archiver {
 
     fn confirm_proof(&self, heights: &Heights) -> io::Result<()> {
         let cause = "the segment precedes a key change, and no later block has proven it yet";
-        let create_error = || io::Error::new(io::ErrorKind::InvalidData, cause);
-        if self.state.lock().may_be_forged(heights) { Err(create_error()) } else { Ok(()) }
+        // The error is transient, since no byte is damaged and the proof may follow.
+        if self.state.lock().may_be_forged(heights) { Err(io::Error::other(cause)) } else { Ok(()) }
     }
 
     fn get_status(&self) -> ArchiveStatus {
