@@ -131,18 +131,84 @@ def test_a_payment_is_found_after_its_payees_agent_has_moved(network, hubs, tmp_
 
 def test_a_return_may_state_its_own_transaction_id_for_a_credit_without_one(network, hubs):
     position = settle_payment(hubs, 70)
-    network.run_command("transfer", "--from", "0-5", "--to", "1-7", "--amount", 100)
-    unnamed = hubs[1].find_event("payment", 'to="1-7"').get("position")
     originals = [
         format_ids(transaction="OWN", number=70, position=position),
         format_ids(transaction="OWN", number=70),
-        format_ids(transaction="OWN", position=unnamed),
     ]
     returns = [format_return(ids, return_id=f"R7{index}") for index, ids in enumerate(originals)]
-    assert read_final_statuses(hubs[1], format_returns(*returns)) == ["ACSC"] * 3
+    assert read_final_statuses(hubs[1], format_returns(*returns)) == ["ACSC"] * 2
     # The id of a return that is not paid yet must not get the status of its credit.
     enquiry = format_about(ENQUIRY, format_ids(transaction="R79", number=70))
     assert hubs[0].read_statuses(enquiry) == ["PDNG NOOR"]
+
+
+def pay_without_reference(network, hubs, account):
+    """Return the position."""
+    network.run_command("transfer", "--from", "0-5", "--to", account, "--amount", 500)
+    return hubs[1].find_event("payment", f'to="{account}"').get("position")
+
+
+def test_an_enquiry_gets_no_status_of_the_credit_whose_position_it_repeats(network, hubs):
+    position = settle_payment(hubs, 90)
+    unnamed = pay_without_reference(network, hubs, "1-7")
+    options = ["--from", "0-5", "--to", "1-8", "--amount", 500, "--reference", create_uetr(91)]
+    network.run_command("transfer", *options)
+    without_message = hubs[1].find_event("payment", create_uetr(91)).get("position")
+    enquiries = [
+        (1, format_ids(transaction="R90", number=90, position=position), ""),
+        (1, format_ids(transaction="R91", number=91, position=without_message), ""),
+        (1, format_ids(number=90, position=position), format_parties(1, 2)),
+        (0, format_ids(transaction="UNSENT", position=unnamed), format_parties(0, 2)),
+        (0, format_ids(transaction="UNSENT", position=unnamed), ""),
+    ]
+    statuses = [hubs[bank].read_statuses(format_about(ENQUIRY, *own)) for bank, *own in enquiries]
+    assert statuses == [["PDNG NOOR"]] * len(enquiries)
+
+
+def test_a_return_debits_no_transfer_without_a_reference_for_another_credit(network, hubs):
+    position = pay_without_reference(network, hubs, "1-9")
+    settle_payment(hubs, 100, "T-100", has_uetr=False)
+    credit = network.read_credit("0-5")
+    messages = [
+        format_returns(format_return(format_ids(None, name, None, position), return_id="R100"))
+        for name in ("T-100", None)
+    ]
+    assert hubs[1].read_statuses(messages[0]) == ["PDNG NOOR"]
+    assert network.read_credit("0-5") == credit
+    assert read_final_statuses(hubs[1], messages[1]) == ["ACSC"]
+
+
+def test_an_enquiry_about_an_unsent_return_gets_no_rejection_of_a_forwarded_payment(hubs):
+    position = settle_payment(hubs, 110)
+    for number in (110, 111):
+        payment = format_payment(number, f"T-{number}", payer=1, payee=0)
+        payment = payment.replace(">5<", ">9000000<")
+        assert hubs[1].read_statuses(payment) == ["RJCT AM04"]
+    enquiry = format_about(ENQUIRY, format_ids(transaction="R110", number=110))
+    assert hubs[1].read_statuses(enquiry)[0].split()[0] == "PDNG"
+    # An enquiry keeps its rejection if no credit has the UETR, or if it states the payer.
+    for number, parties in [(111, ""), (110, format_parties(1, 0))]:
+        ids = format_ids(transaction=f"T-{number}", number=number)
+        assert read_final_statuses(hubs[1], format_about(ENQUIRY, ids, parties)) == ["RJCT AM04"]
+    ids = format_ids(number=110, position=position)
+    for message in (format_returns(format_return(ids, return_id="R110")), enquiry):
+        assert read_final_statuses(hubs[1], message) == ["ACSC"]
+
+
+@pytest.mark.xfail(strict=True, reason="B1037: the id may be that of another credit")
+def test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference(network, hubs):
+    ids = format_ids(transaction="OWN", position=pay_without_reference(network, hubs, "1-6"))
+    assert hubs[1].read_statuses(format_returns(format_return(ids, return_id="R120"))) == ["ACSC"]
+
+
+@pytest.mark.xfail(strict=True, reason="B1035: only the directory resolves the payer's agent")
+def test_a_credit_is_found_after_its_payers_agent_has_moved(network, hubs, tmp_path):
+    change_directory(network, tmp_path / "add", "--set", "HHHHESMMXXX=0-8")
+    status = hubs[0].post_message(format_payment(130).replace(BICS[0], "HHHHESMMXXX"))[0]
+    ids = format_ids(number=130, position=status.findtext("{*}ClrSysRef"))
+    change_directory(network, tmp_path / "move", "--set", "HHHHESMMXXX=2-7")
+    parties = format_parties(0, 1).replace(BICS[0], "HHHHESMMXXX")
+    assert hubs[1].read_statuses(format_about(ENQUIRY, ids, parties)) == ["ACSC"]
 
 
 @pytest.mark.xfail(strict=True, reason="B1034: the irregular spellings of an id have no bound")

@@ -2,13 +2,14 @@
 
 use anyhow::Result;
 use jiff::Timestamp;
+use wulan_payment_file::RowStatus;
 use wulan_payment_file::iso20022::{
     Followup, MessageKind, Original, StatusCode, TransactionStatus,
 };
 use wulan_types::{Micros, Receipt, ReservationAnswer, ReturnReason, SECOND};
 
-use super::MessageRun;
 use super::originals::{Miss, PaymentKind};
+use super::{MessageRun, create_pending_status};
 
 /// A reference is held for longer than this after its payment, so no later one can have it.
 const MIN_REUSE_DELAY: Micros = 30 * SECOND;
@@ -61,6 +62,17 @@ impl MessageRun {
             && let Ok(payment) = self.find_payment(original, PaymentKind::Return, true).await?
         {
             found = Ok(payment);
+        } else if kind.is_none()
+            && may_be_return
+            && original.get_transaction_id().is_some()
+            && (original.position, original.payer_bank, original.payee_bank) == (None, None, None)
+            // The ledger keeps no `TxId` of a rejected payment, which may have forwarded that credit.
+            && found.as_ref().is_ok_and(|own| own.result.status == RowStatus::Rejected)
+            && self.has_credit(original).await?
+        {
+            return Ok(create_pending_status(
+                "OrgnlTxId may name a rejected payment or a return of the credit with that UETR; state OrgnlMsgNmId",
+            ));
         }
         Ok(found.map_or_else(Miss::into_status, |own| TransactionStatus::from_result(&own.result)))
     }

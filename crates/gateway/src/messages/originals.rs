@@ -130,6 +130,21 @@ impl MessageRun {
         })
     }
 
+    /// Returns whether any bank has credited this one under the name of `original`.
+    pub(super) async fn has_credit(&self, original: &Original) -> Result<bool> {
+        self.wait_for_current_replicas().await;
+        let committee = self.ledger.select_ledger().cluster.get_committee();
+        let bank = self.service.terminal.get_bank();
+        let payer_banks = committee.get_ids().map(|member| committee.get_bank(member));
+        let searches = payer_banks.filter(|&own| own != bank).map(|payer_bank| async move {
+            let mut credit = original.clone();
+            credit.payer_bank = Some(payer_bank);
+            self.search_credit(&credit).await
+        });
+        let results = try_join_all(Vec::from_iter(searches)).await?;
+        Ok(results.iter().any(|result| !matches!(result, Err(Miss::Absent(_)))))
+    }
+
     /// Finds the row at the stated position, or else the latest credit of that name. It also returns
     /// whether the remittance confirms the match.
     pub(super) async fn find_row(
@@ -166,8 +181,12 @@ impl MessageRun {
         let comparison = self
             .compare_entry(original, kind, &receipt.proof.entry, receipt.get_position())
             .await?;
-        let create_miss =
-            if original.position.is_some() { Miss::OtherEntry } else { Miss::OtherPayment };
+        // Beside a transfer without a reference, `OrgnlTxId` may be the hub's own, or name another payment.
+        let is_inconclusive = original.position.is_none()
+            || (receipt.proof.entry.operation.get_reference().is_none()
+                && original.get_transaction_id().is_some()
+                && original.get_uetr().is_none());
+        let create_miss = if is_inconclusive { Miss::OtherPayment } else { Miss::OtherEntry };
         Ok(comparison.map(|is_confirmed| (receipt, is_confirmed)).map_err(create_miss))
     }
 

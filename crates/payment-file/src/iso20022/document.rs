@@ -171,8 +171,6 @@ impl Document {
                     .is_ok_and(|own| own.is_some_and(derives_reference)))
             && Original::parse_record(transaction, "OrgnlClrSysRef", currency).is_ok_and(|own| {
                 own.position.is_some() == has_position
-                    // The hub could take the returning bank's own id for that of another payment.
-                    && (credit.get_reference().is_some() || own.get_transaction_id().is_none())
                     && own.check_transfer(credit, position).is_ok()
             })
     }

@@ -193,11 +193,7 @@ impl<'a> FollowupReader<'a> {
         original.payee_bank = self.find_account(&[(record, PAYEE_PATH)]).map(|own| own.bank);
         // A pacs.002 moves money, so its agents must match in any case.
         if self.kind != MessageKind::Status {
-            let payer = find_unresolved_agent(record, PAYER_PATH);
-            original.agents = [
-                payer.filter(|_| self.kind != MessageKind::Recall),
-                find_unresolved_agent(record, PAYEE_PATH),
-            ];
+            original.payee_agent = find_unresolved_agent(record, PAYEE_PATH);
         }
         Ok(original)
     }
@@ -208,7 +204,7 @@ impl<'a> FollowupReader<'a> {
         if original.position.is_none() {
             original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }
-        (original.payee_bank, original.agents[1]) = (Some(self.bank), None);
+        (original.payee_bank, original.payee_agent) = (Some(self.bank), None);
         Ok(original)
     }
 
@@ -237,7 +233,7 @@ impl<'a> FollowupReader<'a> {
         } else if (original.payer_bank, original.payee_bank) == (None, Some(self.bank)) {
             original = self.parse_credit(record)?;
         }
-        original.may_name_return = kind.is_none() && original.position.is_none();
+        original.may_name_return = kind.is_none();
         Ok(Followup::Enquiry { original, kind })
     }
 

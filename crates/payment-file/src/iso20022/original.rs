@@ -23,9 +23,9 @@ pub struct Original {
     pub position: Option<EntryPosition>,
     pub payer_bank: Option<BankId>,
     pub payee_bank: Option<BankId>,
-    /// The stated agents from which today's directory has given `payer_bank` and `payee_bank`. The
-    /// payment may have been made under another directory.
-    pub(super) agents: [Option<Agent>; 2],
+    /// The stated agent from which today's directory has given `payee_bank`. The payment may have been
+    /// made under another directory.
+    pub(super) payee_agent: Option<Agent>,
     /// Whether `OrgnlTxId` may be the `RtrId` of a return of the payment with this UETR.
     pub(super) may_name_return: bool,
     /// Those of [`ID_PATHS`], as they are written.
@@ -53,7 +53,7 @@ impl Original {
             position: record.find_text(position_path)?.and_then(|text| text.parse().ok()),
             payer_bank: None,
             payee_bank: None,
-            agents: Default::default(),
+            payee_agent: None,
             may_name_return: false,
             ids: Default::default(),
             // One in another currency is not the ledger's amount.
@@ -126,23 +126,19 @@ impl Original {
     }
 
     pub fn has_payee_agent(&self) -> bool {
-        self.agents[1].is_some()
+        self.payee_agent.is_some()
     }
 
     /// Returns this original without its payee's bank, if the message of `receipt` has the same `CdtrAgt`.
     pub fn confirm_payee_agent(&self, receipt: &Receipt) -> Option<Self> {
         let agent = parse_document(receipt)?.find_creditor_agent()?;
-        (self.agents[1] == Some(agent)).then(|| Self { payee_bank: None, ..self.clone() })
+        (self.payee_agent == Some(agent)).then(|| Self { payee_bank: None, ..self.clone() })
     }
 
     fn check_banks(&self, payer_bank: BankId, payee_bank: BankId) -> Result<()> {
-        // A position with a matching id identifies the payment, even if an agent has moved to another bank.
-        let is_identified = self.position.is_some() && self.ids[2..] != [None, None];
-        let is_match = |side: usize, stated: Option<BankId>, actual| {
-            stated.is_none_or(|own| own == actual) || (is_identified && self.agents[side].is_some())
-        };
         ensure!(
-            is_match(0, self.payer_bank, payer_bank) && is_match(1, self.payee_bank, payee_bank),
+            self.payer_bank.is_none_or(|own| own == payer_bank)
+                && self.payee_bank.is_none_or(|own| own == payee_bank),
             "it is from bank {payer_bank} to bank {payee_bank}, which does not match the agents"
         );
         Ok(())
@@ -169,10 +165,8 @@ impl Original {
         self.check_uetr(operation.get_reference())?;
         let reference = operation.get_reference().map_or("", Reference::as_str);
         // A longer reference is a UETR, and only the remittance has the `TxId` beside it.
-        // A transfer without a reference has no id to contradict.
         ensure!(
-            reference.is_empty()
-                || reference.chars().count() > MAX_ID_CHARACTERS
+            reference.chars().count() > MAX_ID_CHARACTERS
                 || self.get_transaction_id().is_none_or(|id| is_same_id(id, reference)),
             "its reference {reference:?} does not match OrgnlTxId"
         );
@@ -227,8 +221,13 @@ impl Original {
 
     /// Fails if the remittance of `receipt` is a message with other ids. Returns whether it is a message.
     pub fn check_remittance(&self, receipt: &Receipt) -> Result<bool> {
-        let Some(document) = parse_document(receipt) else { return Ok(false) };
         let reference = receipt.proof.entry.operation.get_reference().map_or("", Reference::as_str);
+        let Some(document) = parse_document(receipt) else {
+            let is_other_id =
+                self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference));
+            ensure!(!(self.may_name_return && is_other_id), "it has no TxId to match OrgnlTxId");
+            return Ok(false);
+        };
         for ((path, stated), actual) in ID_PATHS[..3].iter().zip(&self.ids).zip(document.read_ids())
         {
             let Some(stated) = stated else { continue };
