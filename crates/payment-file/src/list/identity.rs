@@ -94,6 +94,15 @@ pub fn hide_reference(reference: &Reference, secret: Secret) -> Reference {
         .expect("31 ASCII characters are a reference")
 }
 
+/// Returns whether `text` has the form of a derived, a hidden or a successor reference.
+pub fn is_generated_reference(text: &str) -> bool {
+    let is_hash =
+        |own: &str, length| own.len() == length && own.bytes().all(|byte| byte.is_ascii_hexdigit());
+    let derived_parts = text.strip_prefix('B').and_then(|own| own.split_once('-'));
+    derived_parts.is_some_and(|(hash, count)| is_hash(hash, 25) && count.parse::<u32>().is_ok())
+        || text.strip_prefix(['H', 'U']).is_some_and(|hash| is_hash(hash, 30))
+}
+
 impl CsvIdentity {
     pub fn create_declaration(&self, secret: Option<Secret>) -> ListDeclaration {
         bind_secret(self.declaration.clone(), secret)

@@ -12,7 +12,7 @@ use wulan_types::{
 pub use self::builder::ListOptions;
 pub(crate) use self::builder::{ListBuilder, check_row};
 pub(crate) use self::identity::{
-    CsvIdentity, IdentityBuilder, ListId, hide_reference, normalize_text,
+    CsvIdentity, IdentityBuilder, ListId, hide_reference, is_generated_reference, normalize_text,
 };
 use crate::amount::DeclaredCurrency;
 use crate::iso20022::fault::Fault;

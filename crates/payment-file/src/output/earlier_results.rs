@@ -105,6 +105,13 @@ fn get_original_name(name: &str) -> &str {
     parts.map_or(name, |(stem, _)| get_original_name(stem))
 }
 
+/// Like [`get_original_name`], for a path whose name may not be UTF-8.
+pub(super) fn get_original_path(input: &Path) -> PathBuf {
+    let name = input.file_name().unwrap_or_default().to_string_lossy();
+    let extensions = name[get_original_name(&name).len()..].matches('.');
+    extensions.fold(input.to_owned(), |path, _| path.with_extension(""))
+}
+
 /// Lists the outputs of `kind` that belong to `input`, its original or the files that they offered.
 /// Those of `input` come last, and those of one file oldest first.
 fn list_output_paths(input: &Path, kind: &str) -> Result<Vec<PathBuf>> {

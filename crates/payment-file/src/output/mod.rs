@@ -19,7 +19,7 @@ use tempfile::NamedTempFile;
 use wulan_types::{Digest, Rejection};
 
 use self::earlier_results::{
-    EarlierResults, find_unpaid_file, has_old_results, read_reported_references,
+    EarlierResults, find_unpaid_file, get_original_path, has_old_results, read_reported_references,
 };
 pub use self::file_lock::FileLock;
 use self::repeated_rows::check_repeated_rows;
@@ -168,7 +168,8 @@ async fn acquire_lock(path: &Path, report_progress: &impl Fn(Progress)) -> Resul
 impl OutputFiles {
     pub async fn lock_path(input_path: &Path, report_progress: &impl Fn(Progress)) -> Result<Self> {
         let paths = OutputPaths::new(input_path)?;
-        let lock_path = paths.results.with_extension("lock");
+        // A file and its offers check each other's results, so they share one lock.
+        let lock_path = get_original_path(&paths.input).with_added_extension("results.lock");
         let lock = (acquire_lock(&lock_path, report_progress).await)
             .with_context(|| format!("cannot lock {}", lock_path.display()))?;
         Ok(Self { paths, provisional_results: OnceLock::new(), _lock: lock })

@@ -4,6 +4,7 @@
 //! keeps the other of the two.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::iter::successors;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -11,11 +12,11 @@ use wulan_types::AccountId;
 
 use super::OutputPaths;
 use super::earlier_results::{EarlierResults, fold_text, visit_results};
-use super::results::get_original_id;
+use super::results::{format_added_id, strip_added_suffix, strip_unpaid_suffix};
 use crate::AmountFormat;
 use crate::csv_input::REFERENCE_COLUMN;
 use crate::csv_input::sheet::find_columns;
-use crate::list::{CsvIdentity, PaymentList, Row};
+use crate::list::{CsvIdentity, PaymentList, Row, is_generated_reference};
 use crate::spreadsheet::{escape_cell, may_be_reformatted};
 
 /// A spreadsheet rounds a number to this many digits.
@@ -25,11 +26,32 @@ const SIGNIFICANT_DIGITS: usize = 15;
 type PaymentKey = (AccountId, AccountId, u64, String);
 
 /// Returns what a spreadsheet keeps of an own reference, or `None` if it could become any other.
+/// A generated reference of an offered file also gets `None`, because it tells no two payments apart.
 fn fold_reference(text: &str) -> Option<String> {
     if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit()) {
         return Some(text.trim_start_matches('0').chars().take(SIGNIFICANT_DIGITS).collect());
     }
-    (!may_be_reformatted(text)).then(|| fold_text(text))
+    (!may_be_reformatted(text) && !is_generated_reference(text)).then(|| fold_text(text))
+}
+
+fn strip_unpaid_suffixes(id: &str) -> &str {
+    strip_unpaid_suffix(id).map_or(id, strip_unpaid_suffixes)
+}
+
+/// Returns whether the offer `offer_id` was selected from, or added to, the rows of the list `id`.
+fn is_source_list(id: &str, offer_id: &str) -> bool {
+    let unpaid_ids = successors(Some(offer_id), |own| strip_unpaid_suffix(own));
+    let added_ids =
+        successors(Some(strip_unpaid_suffixes(offer_id)), |own| strip_added_suffix(own));
+    unpaid_ids.chain(added_ids).any(|own| fold_text(own) == fold_text(id))
+}
+
+/// Returns whether the generated references of the list `id` and of the offer `offer_id` follow from
+/// the same rows. Those of a list's added rows and of its unpaid rows do not.
+fn has_common_rows(id: &str, offer_id: &str) -> bool {
+    fold_text(strip_unpaid_suffixes(id)) == fold_text(strip_unpaid_suffixes(offer_id))
+        || successors(Some(id), |own| strip_added_suffix(own).or_else(|| strip_unpaid_suffix(own)))
+            .any(|own| fold_text(own) == fold_text(offer_id))
 }
 
 /// The rows that a run would pay, and the latest other list that may have paid each.
@@ -67,7 +89,13 @@ impl<'a> Comparison<'a> {
         }
     }
 
-    fn compare_results(&mut self, path: &Path, mut results: EarlierResults) -> Result<()> {
+    /// With `is_related_offer`, the ledger already tells the rows with generated references apart.
+    fn compare_results(
+        &mut self,
+        path: &Path,
+        mut results: EarlierResults,
+        is_related_offer: bool,
+    ) -> Result<()> {
         let [from, to, amount, remittance, own_reference] =
             ["from", "to", "amount", "remittance", "reference"]
                 .map(|name| results.find_input_column(name));
@@ -83,8 +111,11 @@ impl<'a> Comparison<'a> {
             let accounts = get_cell(from).parse().ok().zip(get_cell(to).parse().ok());
             let is_declared_row = has_same_date
                 && self.declared_references.is_some_and(|own| own.contains(get_cell(reference)));
-            let may_be_paid =
-                !is_declared_row && !["rejected", "not_sent"].contains(&get_cell(status));
+            let is_related_row =
+                is_related_offer && is_generated_reference(get_cell(own_reference));
+            let may_be_paid = !is_declared_row
+                && !is_related_row
+                && !["rejected", "not_sent"].contains(&get_cell(status));
             // That run may have had another format.
             let digits = get_cell(amount).replace(|symbol: char| !symbol.is_ascii_digit(), "");
             let amounts = [
@@ -134,7 +165,10 @@ pub(super) fn check_repeated_rows(
 ) -> Result<()> {
     let mut comparison = Comparison::new(list, identity, declared_references);
     let has_offered_references = identity.is_offered && !identity.has_derived_references;
-    let fold_original_id = |id: &str| fold_text(get_original_id(id));
+    let offer_id = match declared_references {
+        Some(_) => Some(format_added_id(identity)),
+        None => has_offered_references.then(|| identity.id.0.to_string()),
+    };
     visit_results(paths, |path, results| {
         let has_same_date = results.date == identity.declaration.date;
         let is_related = match has_same_date {
@@ -142,11 +176,10 @@ pub(super) fn check_repeated_rows(
             true if results.list_id.is_empty() => {
                 declared_references.is_some() || !has_offered_references
             }
-            // Offered references follow from the original list, so no two of its offers repeat a row.
-            true if has_offered_references || declared_references.is_some() => {
-                fold_original_id(&results.list_id) != fold_original_id(&identity.id.0)
-            }
-            true => results.list_id != escape_cell(&identity.id.0),
+            true => match &offer_id {
+                Some(offer_id) => !is_source_list(&results.list_id, offer_id),
+                None => results.list_id != escape_cell(&identity.id.0),
+            },
             false => results.has_id_of(identity),
         };
         if !is_related {
@@ -155,7 +188,9 @@ pub(super) fn check_repeated_rows(
         if comparison.other_lists.is_empty() {
             comparison.index_rows(row_indexes);
         }
-        comparison.compare_results(path, results)
+        let is_related_offer = has_same_date
+            && offer_id.as_ref().is_some_and(|own| has_common_rows(&results.list_id, own));
+        comparison.compare_results(path, results, is_related_offer)
     })?;
     let Comparison { other_lists, repeats, .. } = comparison;
     let is_named = |name: &str| repeated_lists.iter().any(|own| fold_text(own) == fold_text(name));

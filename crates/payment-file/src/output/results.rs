@@ -18,6 +18,7 @@ pub const DATE_COLUMN: &str = "wulan_date";
 pub const INPUT_COLUMN: &str = "wulan_input";
 const POSSIBLE_REFERENCES_COLUMN: &str = "wulan_possible_references";
 const OUTPUT_BUFFER_BYTES: usize = 256 * 1024;
+const UNPAID_HASH_LENGTH: usize = 6;
 
 fn create_writer<W: Write>(mut output: W, list: &PaymentList) -> Result<csv::Writer<W>> {
     output.write_all(BYTE_ORDER_MARK.as_bytes())?;
@@ -84,7 +85,7 @@ pub fn format_unpaid_id(identity: &CsvIdentity, rows: &[OfferedRow]) -> String {
     let mut sorted_references = Vec::from_iter(rows.iter().map(|row| &row.reference));
     sorted_references.sort_unstable();
     let suffix = hash_value("unpaid-list", &sorted_references).to_string();
-    format!("{}-unpaid-{suffix:.6}", identity.id.0)
+    format!("{}-unpaid-{suffix:.UNPAID_HASH_LENGTH$}", identity.id.0)
 }
 
 /// Names every file of added rows, so that only one of two versions of an added row is paid.
@@ -92,13 +93,16 @@ pub fn format_added_id(identity: &CsvIdentity) -> String {
     format!("{}-added", identity.id.0)
 }
 
-/// Returns `id` without the suffixes of [`format_unpaid_id`] and [`format_added_id`].
-pub fn get_original_id(id: &str) -> &str {
-    let unpaid_stem = || {
-        let (stem, suffix) = id.rsplit_once("-unpaid-")?;
-        suffix.bytes().all(|byte| byte.is_ascii_hexdigit()).then_some(stem)
-    };
-    id.strip_suffix("-added").or_else(unpaid_stem).map_or(id, get_original_id)
+/// The inverse of [`format_unpaid_id`].
+pub fn strip_unpaid_suffix(id: &str) -> Option<&str> {
+    let (stem, suffix) = id.rsplit_once("-unpaid-")?;
+    let is_hash = suffix.bytes().all(|byte| byte.is_ascii_hexdigit());
+    (is_hash && suffix.len() == UNPAID_HASH_LENGTH).then_some(stem)
+}
+
+/// The inverse of [`format_added_id`].
+pub fn strip_added_suffix(id: &str) -> Option<&str> {
+    id.strip_suffix("-added")
 }
 
 /// Writes a payment file of `rows` with the list id `id`. Each row has a reference that every copy and
