@@ -195,6 +195,27 @@ def test_an_enquiry_about_an_unsent_return_gets_no_rejection_of_a_forwarded_paym
         assert read_final_statuses(hubs[1], message) == ["ACSC"]
 
 
+def test_a_return_whose_reference_another_credits_return_has_reports_no_timeout(network, hubs):
+    ids = format_ids(transaction="T-140")
+    # The return of another bank derives the same reference, and its event shows that.
+    settle_payment(hubs, 140, "T-140", has_uetr=False, payer=1, payee=0)
+    returns = format_returns(format_return(ids, payer=1, payee=0))
+    assert read_final_statuses(hubs[0], returns) == ["ACSC"]
+    reference = hubs[1].find_event("return", "T-140").get("reference")
+    # Like a gateway of release 0.5.0, the command makes no claim.
+    options = ["--original", settle_payment(hubs, 141), "--reason", "AC04", "--amount", 100]
+    key_path = network.directory / "bank-1/terminal.key"
+    network.run_command("return", *options, "--reference", reference, key_path=key_path)
+    position = settle_payment(hubs, 142, "T-140", has_uetr=False)
+    # No query shows that every replica has the record.
+    time.sleep(5)
+    status = hubs[1].post_message(format_returns(format_return(ids)))[0]
+    assert status.findtext("{*}TxSts") == "PDNG"
+    assert "content_not_comparable" in status.findtext(".//{*}AddtlInf")
+    with_position = format_return(format_ids(transaction="T-140", position=position))
+    assert read_final_statuses(hubs[1], format_returns(with_position)) == ["ACSC"]
+
+
 @pytest.mark.xfail(strict=True, reason="B1037: the id may be that of another credit")
 def test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference(network, hubs):
     ids = format_ids(transaction="OWN", position=pay_without_reference(network, hubs, "1-6"))

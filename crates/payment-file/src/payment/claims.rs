@@ -11,8 +11,7 @@ use wulan_types::{
 };
 
 use super::conflicts::{
-    create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
-    read_reference_status,
+    create_incomparable_result, fetch_first_entry, has_row_content, read_reference_status,
 };
 use super::{Answer, Ledger, RowResult};
 use crate::list::Row;
@@ -210,8 +209,8 @@ impl Derivation {
                     }
                 }
                 _ if is_own && self.is_claimed_elsewhere(ledger, 0, height).await? => continue,
-                Some((entry, _)) if is_own && is_comparable(ledger, entry, row).await? => conflict,
                 Some(_) if !is_own => continue,
+                // Another payment's record is no final conflict: a copy with the position can settle.
                 _ => create_incomparable_result(),
             };
             if found.as_ref().is_none_or(|(_, earlier)| *earlier == conflict) {
