@@ -32,8 +32,9 @@ def test_search_ignores_the_archive_of_an_abandoned_chain(tmp_path):
             shutil.copytree(home / "data", home / "copy")
         cluster.start_replicas(cluster.members)
         cluster.start_archives([3])
-        abandoned, abandoned_height = pay_reference()
-        cluster.wait_for_archive(abandoned_height, 3)
+        abandoned, _ = pay_reference()
+        cluster.submit_proposal("close-day", "--day", 1)
+        cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 3)
         cluster.stop_archives([3], signal.SIGTERM)
         cluster.stop_replicas(cluster.members, signal.SIGTERM)
         for home in homes:
@@ -55,3 +56,14 @@ def test_search_ignores_the_archive_of_an_abandoned_chain(tmp_path):
         cluster.start_pruning()
         cluster.wait_for_pruning(max(height, archive_end))
         assert [search_reference(own) for own in (abandoned, settled)] == [5, 5]
+
+        archive = ("--archive", homes[3] / "archive")
+        for sources, expected_error in [
+            (("--home", homes[3]), "pruned or missing"),
+            (archive, "abandoned chain"),
+            (("--home", homes[0], *archive), "abandoned chain"),
+        ]:
+            options = ("--day", 1, "--output", tmp_path / "day.csv", *sources)
+            result = cluster.run_command(3, "rebuild-statement", "0-1", *options)
+            assert result.returncode != 0
+            assert expected_error in result.stdout + result.stderr

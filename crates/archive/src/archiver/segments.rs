@@ -135,9 +135,11 @@ impl Archiver {
         self.confirm_identity()?;
         let Some(end_height) = assembler.find_segment_end(height) else { return Ok(None) };
         let heights = height..=end_height.min(max_height);
-        let Some(assembled) = assembler.assemble_segment(heights, None, &[])? else {
-            return Ok(None);
-        };
+        let mut assembled = assembler.assemble_segment(heights.clone(), None, &[])?;
+        if assembled.is_none() && self.state.lock().is_inherited(&(height..=max_height + 1)) {
+            assembled = assembler.assemble_inherited_ancestors(heights, max_height + 1)?;
+        }
+        let Some(assembled) = assembled else { return Ok(None) };
         let segment = assembled.segment;
         if self.store.count_files(segment) > 0 {
             return repair_segment(assembler, segment);

@@ -173,6 +173,25 @@ impl Assembler {
         result
     }
 
+    /// Rebuilds lost inherited `heights` from the parent digest of the own inherited segment at
+    /// `child_height`, unless a proof supersedes it. That digest proves no block outside this call.
+    pub fn assemble_inherited_ancestors(
+        &mut self,
+        heights: Heights,
+        child_height: Height,
+    ) -> Result<Option<AssembledSegment>> {
+        if self.prove_digest(child_height - 1..=child_height - 1).is_some() {
+            return Ok(None);
+        }
+        let proofs = std::mem::take(&mut self.proofs);
+        let result = match self.assume_parent_digest(child_height) {
+            true => self.assemble_segment(heights, None, &[]),
+            false => Ok(None),
+        };
+        self.proofs = proofs;
+        result
+    }
+
     /// Builds a new segment of the longest available prefix of `heights`. With the `archived`
     /// segment of these heights, it builds all of them or nothing.
     pub fn assemble_segment(

@@ -175,6 +175,17 @@ impl Assembler {
         self.proofs.digests.extend(id.map(|id| (height, id)));
     }
 
+    /// Takes the parent digest of the own segment that starts at `height` for an anchor. Returns
+    /// whether its footer is readable.
+    pub(super) fn assume_parent_digest(&mut self, height: Height) -> bool {
+        let parent = self.open_own_segments(height).iter().find_map(|reader| {
+            let footer = reader.read_description(SegmentFile::Blocks).ok()?;
+            (footer.first_height == height).then_some(footer.parent)
+        });
+        self.proofs.digests.extend(parent.map(|parent| (height - 1, parent)));
+        parent.is_some()
+    }
+
     fn descend_from_anchor(&mut self, heights: &Heights, segment_ends: &BTreeSet<Height>) {
         let (first_height, mut run_length) = (*heights.start(), MIN_RUN_BLOCKS);
         let mut height = segment_ends.last().copied().unwrap_or(first_height);

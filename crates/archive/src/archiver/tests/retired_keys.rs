@@ -8,7 +8,7 @@ use wulan_types::testing::create_header;
 use wulan_types::{
     BankId, BlockCertificate, BlockCommitments, BlockDecision, BlockHeader, BlockRows,
     CertifiedChange, Digest, Height, KeyChange, KeyHistory, MemberChange, MerkleTree, Outcome,
-    Rejection, Signable, compute_summary_digest,
+    Rejection, ReplicaId, Signable, compute_summary_digest,
 };
 
 use super::harness::*;
@@ -149,6 +149,8 @@ fn create_deceived_archive(chain: &Chain) -> TestArchive {
     let forged = chain.forge_blocks(5..=6);
     archive.delete_segment(4..=6);
     archive.store_segment(4..=6, forged.seal_segment(PAYEE, 4..=6));
+    // The inventory attests the forgery, as that of 0.5.0 does. A check would record a divergence.
+    archive.assert_complete();
     archive.remove_proofs();
     archive.learn_keys(chain.retire_signers());
     archive
@@ -332,4 +334,85 @@ fn restore_copies_a_real_segment_below_a_gap_and_a_key_change() {
     let heights = archive.run_check(CheckDepth::Contents).archived_heights;
     assert_eq!(heights.last(), Some(&(7..=9)));
     assert_eq!(heights, [1..=3, 7..=9], "the real segment below the gap is missing");
+}
+
+/// Returns an archive that inherited the heights 1 to 6, and has lost the segment of `lost_heights`.
+/// No source has the later blocks.
+fn create_inherited_archive_with_loss(chain: &Chain, lost_heights: Heights) -> TestArchive {
+    let mut archive = chain.create_full_archive(PAYEE);
+    archive.delete_segment(7..=9);
+    archive.run_check(CheckDepth::Contents);
+    archive.remove_proofs();
+    archive.learn_keys(chain.retire_signers());
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=6]);
+    archive.delete_segment(lost_heights);
+    archive
+}
+
+fn create_peer_without_last_segment(chain: &Chain, member: ReplicaId) -> TestArchive {
+    let peer = chain.create_full_archive(member);
+    peer.delete_segment(7..=9);
+    peer
+}
+
+#[test]
+fn lost_inherited_segment_is_repaired_only_with_the_ancestors_of_its_child() {
+    let chain = Chain::new(4);
+    let archive = create_inherited_archive_with_loss(&chain, 1..=3);
+    let liar = chain.create_pruned_member(3);
+    liar.store_segment(1..=3, chain.forge_blocks(2..=3).seal_segment(3, 1..=3));
+    archive.add_peer(&liar);
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [4..=6]);
+    let peers = [1, 2].map(|id| create_peer_without_last_segment(&chain, id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=6]);
+    assert!(archive.list_real_heights(&chain).into_iter().eq(1..=6));
+    assert!(archive.archiver.state.lock().list_anchored_heights().is_empty());
+}
+
+/// B1082. No own footer names the digest of the last segment below a gap.
+#[test]
+#[should_panic(expected = "the last segment below the gap is missing")]
+fn lost_inherited_segment_without_a_child_is_repaired() {
+    let chain = Chain::new(4);
+    let archive = create_inherited_archive_with_loss(&chain, 4..=6);
+    let peers = [1, 2].map(|id| create_peer_without_last_segment(&chain, id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    let heights = archive.run_check(CheckDepth::Contents).archived_heights;
+    assert_eq!(heights, [1..=6], "the last segment below the gap is missing");
+}
+
+/// Returns an archive of release 0.5.0 whose blocks 2 and 3 belong to an abandoned chain.
+fn create_joined_archive() -> TestArchive {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_full_archive(PAYEE);
+    let continued = chain.forge_blocks(2..=9);
+    for heights in [4..=6, 7..=9] {
+        archive.delete_segment(heights.clone());
+        archive.store_segment(heights.clone(), continued.seal_segment(PAYEE, heights));
+    }
+    archive.remove_proofs();
+    archive.restart_process();
+    archive
+}
+
+/// B1081. A divergence makes the whole archive unavailable.
+#[test]
+#[should_panic(expected = "the blocks above the abandoned chain are unavailable")]
+fn joined_archive_attests_the_continued_chain() {
+    let heights = create_joined_archive().run_check(CheckDepth::Contents).archived_heights;
+    let is_attested = heights.iter().any(|run| run.contains(&9));
+    assert!(is_attested, "the blocks above the abandoned chain are unavailable");
+}
+
+/// B1084. Offline commands rely on the inventory, and only an inspection compares adjacent segments.
+#[test]
+#[should_panic(expected = "an abandoned block counts as proven")]
+fn joined_archive_proves_no_abandoned_block_after_the_upgrade() {
+    let archiver = &create_joined_archive().archiver;
+    archiver.watch_location().unwrap();
+    _ = archiver.upload_segments();
+    archiver.watch_location().unwrap();
+    let is_proven = archiver.store.list_proven_heights().unwrap().contains(&3);
+    assert!(!is_proven || archiver.store.has_diverged(), "an abandoned block counts as proven");
 }
