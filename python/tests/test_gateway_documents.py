@@ -169,6 +169,7 @@ def format_parties(payer, payee):
 
 UNDERLYING = f"<UndrlygCstmrCdtTrf>{format_parties(OTHER_BANK, OTHER_BANK)}</UndrlygCstmrCdtTrf>"
 INSTRUCTING_AGENT = format_agent("InstgAgt", SENDER)
+SECOND_HEADER = "</GrpHdr><GrpHdr><DbtrAgt/><CdtrAgt/></GrpHdr>"
 SUPPLEMENT = "<SplmtryData><Envlp><{0}>1</{0}></Envlp></SplmtryData>"
 
 
@@ -199,6 +200,7 @@ def test_a_valid_message_is_passed_on(network, number, kind, edits):
         (2, "recall", {"<OrgnlTxRef>": "<OrgnlTxRef>" + UNDERLYING}),
         (3, "return", {"<RtrRsnInf>": format_chain(OTHER_BANK, RECEIVER)}),
         (4, "payment", {format_parties(SENDER, RECEIVER): UNDERLYING}),
+        (5, "payment", {format_parties(SENDER, RECEIVER): UNDERLYING, "</GrpHdr>": SECOND_HEADER}),
     ],
 )
 def test_a_message_whose_first_sender_is_another_bank_is_substituted(network, number, kind, edits):

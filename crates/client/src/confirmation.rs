@@ -36,7 +36,7 @@ fn get_header(answer: &QueryAnswer) -> Option<BlockHeader> {
 
 impl Client {
     /// Fails unless current keys have signed the verified `receipt`, or confirm its block.
-    pub(crate) async fn require_confirmation(&self, receipt: &Receipt) -> Result<(), ClientError> {
+    pub async fn require_confirmation(&self, receipt: &Receipt) -> Result<(), ClientError> {
         if self.0.cluster.has_retired_signers(receipt)
             // Boxed, so that the futures of all other requests stay small.
             && Box::pin(self.confirm_receipt(receipt)).await? == Confirmation::Refuted

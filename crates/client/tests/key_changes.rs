@@ -10,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 
 use support::{READ, create_receipt};
 use wulan_client::{ChangeFile, Client, ClientOptions, Cluster, Completion, Output, Terminal};
+use wulan_payment_file::{ClusterLedger, Ledger};
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
@@ -453,8 +454,14 @@ async fn no_lookup_returns_an_unconfirmed_receipt_of_retired_keys() {
         let (cluster, signer) =
             (create_cluster(&keys, &changes[..known_count]), keys.create_signer("terminal", 0, 0));
         let timeout = Some(std::time::Duration::from_secs(120));
-        let client =
-            Client::new(cluster, signer, 0, ClientOptions { timeout, ..ClientOptions::default() });
+        let options = ClientOptions { timeout, ..ClientOptions::default() };
+        let client = Client::new(cluster.clone(), signer, 0, options);
+        let ledger = ClusterLedger { client: client.clone(), cluster };
+        match ledger.fetch_payment(position).await {
+            Ok(Some(_)) if known_count == 0 => {}
+            Err(wulan_client::ClientError::Timeout) if known_count > 0 => {}
+            result => panic!("fetch_payment returned {result:?} after {known_count} key changes"),
+        }
         let reference: Reference = "RENT".parse().unwrap();
         let has_receipts = [
             client.find_resolution(reservation).await.is_ok_and(|own| own.is_some()),

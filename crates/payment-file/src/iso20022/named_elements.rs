@@ -67,6 +67,10 @@ impl CheckedPaths {
     /// checked elements first. `records` are those of a document, from its header to its transaction.
     pub fn has_unique_elements(&self, kind: MessageKind, records: &[&Record]) -> bool {
         let layout = kind.get_layout();
+        // The delivered document omits a second header, so its elements must not count.
+        if records.iter().filter(|own| own.name == layout.header).count() > 1 {
+            return false;
+        }
         let structure_names = [layout.root, layout.header, layout.transaction];
         let agents = || self.agents.iter().flatten();
         let names = Vec::from_iter(agents().chain(&self.values).map(|path| get_name(path)));

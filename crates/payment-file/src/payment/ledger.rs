@@ -131,9 +131,20 @@ pub struct ClusterLedger {
 }
 
 impl ClusterLedger {
+    /// Like [`Client::require_confirmation`], but never fails with a refusal, which callers report as final.
+    pub async fn require_confirmation(&self, receipt: &Receipt) -> Result<(), ClientError> {
+        match self.client.require_confirmation(receipt).await {
+            Err(ClientError::Refused(_)) => Err(ClientError::Timeout),
+            result => result,
+        }
+    }
+
     async fn fetch_entry(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
         match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
-            Ok(QueryAnswer::Receipt(receipt)) => Ok(Some(receipt.proof.entry)),
+            Ok(QueryAnswer::Receipt(receipt)) => {
+                self.require_confirmation(&receipt).await?;
+                Ok(Some(receipt.proof.entry))
+            }
             Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
             Err(error) if error.is_pruning() => Ok(None),
             Err(error) => Err(error),

@@ -1,0 +1,13 @@
+# B1080: A retired key inverted the gateway's status of a payment
+
+**Found by.** A model that tested these fixes and had not written them.
+
+**Symptom.** After a key change, one faulty replica with one retired key made a pacs.028 with an amount get `RJCT AM04` for a settled payment, and `ACSC` for a rejected one. Release 0.5.0 answers that enquiry correctly.
+
+**Cause.** [B1040](b1040-retired-key-forges-resolution.md)'s confirmation missed `ClusterLedger::fetch_entry` and the gateway's `fetch_complete_receipt`. `search_debit` reported their entry in place of the status that f + 1 replicas had stated. Payment files read the first payment of a conflict through `fetch_entry` too.
+
+**Fix.** Both call `require_confirmation`. An unconfirmed entry is an error that is never a refusal, so the result stays open.
+
+**Cost.** Each such entry from before a key change takes two more queries. While a replica forges it, or its block cannot be confirmed, the enquiry stays `PDNG`.
+
+**Test.** `no_lookup_returns_an_unconfirmed_receipt_of_retired_keys` covers `fetch_entry`. Only the tester's script covers `fetch_complete_receipt`.
