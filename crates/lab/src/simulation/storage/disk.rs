@@ -151,14 +151,16 @@ impl Disk {
             }
         })?;
         let snapshot = state.snapshot.as_ref().map(|certificate| &certificate.manifest);
-        if let Err(problem) = self.model.check_recovery(snapshot, &state.records) {
+        if let Err(problem) =
+            self.model.check_recovery(snapshot, &state.records, state.reports_loss)
+        {
             if !self.is_damaged {
                 return Err(StartError::Violation(problem));
             }
             state.has_loss = true;
             self.model.clear_history();
         }
-        self.model.apply_recovery(snapshot.cloned(), state.records.clone());
+        self.model.apply_recovery(snapshot.cloned(), state.records.clone(), state.reports_loss);
         Ok(state)
     }
 

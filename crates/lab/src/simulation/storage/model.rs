@@ -15,6 +15,8 @@ use crate::simulation::check::{CheckResult, require};
 /// Each block that any replica has certified, with the compact forms of its coded batches.
 pub type CertifiedBlocks = BTreeMap<Height, StoredBlock>;
 
+const REJOIN_START: Record = Record::RejoinState { is_rejoining: true };
+
 #[derive(Clone, Default)]
 pub struct DiskModel {
     /// Those that recovery from the snapshot needs, and perhaps earlier ones.
@@ -124,6 +126,7 @@ impl DiskModel {
         &self,
         snapshot: Option<&SnapshotManifest>,
         replayed: &[Record],
+        reports_loss: bool,
     ) -> CheckResult {
         let height = snapshot.map_or(0, |snapshot| snapshot.height);
         require!(height >= self.snapshot_height, "lost its snapshot {}", self.snapshot_height);
@@ -147,21 +150,31 @@ impl DiskModel {
             };
             require!(is_replayed, "lost the synced record {:.200}", format!("{record:?}"));
         }
-        let is_state = |record: &&Record| matches!(record, Record::RejoinState { .. });
-        let state = replayed.iter().rfind(is_state);
+        let state = find_rejoin_state(replayed);
         require!(
-            state == self.synced_records.iter().rfind(is_state)
+            state == find_rejoin_state(&self.synced_records)
+                || self.repeats_rejoin(reports_loss)
                 || self.has_unsynced_record(|record| Some(record) == state),
             "recovered the outdated {state:?}"
         );
         Ok(())
     }
 
+    /// A reported loss starts a rejoin too. The marker stores one that way until the log advances.
+    fn repeats_rejoin(&self, reports_loss: bool) -> bool {
+        reports_loss && find_rejoin_state(&self.synced_records) == Some(&REJOIN_START)
+    }
+
     pub(super) fn apply_recovery(
         &mut self,
         snapshot: Option<SnapshotManifest>,
         mut replayed: Vec<Record>,
+        reports_loss: bool,
     ) {
+        // The next recovery must continue that rejoin too.
+        if self.repeats_rejoin(reports_loss) && find_rejoin_state(&replayed).is_none() {
+            replayed.push(REJOIN_START);
+        }
         let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
         *self = Self { shares, stored_heights, complete_heights, ..Self::default() };
         snapshot.into_iter().for_each(|snapshot| self.record_snapshot(snapshot));
@@ -267,6 +280,10 @@ impl DiskModel {
     pub fn find_open_batch(&self, id: &BatchId) -> Option<&Arc<Batch>> {
         self.open_batches.get(id)
     }
+}
+
+fn find_rejoin_state(records: &[Record]) -> Option<&Record> {
+    records.iter().rfind(|record| matches!(record, Record::RejoinState { .. }))
 }
 
 fn remove_payloads(mut stored: StoredBlock) -> StoredBlock {
