@@ -238,3 +238,10 @@ def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(netw
     options = ["--from", "0-5", "--to", "1-5", "--amount", 500, "--reference", "INV  80"]
     network.run_command("transfer", *options)
     assert hubs[0].read_statuses(format_payment(80, "INV 80", has_uetr=False)) != ["ACSC"]
+
+
+@pytest.mark.xfail(strict=True, reason="B1091: a stated payee must match the payment's")
+def test_a_recall_that_names_another_payee_gets_a_final_status(hubs):
+    settle_payment(hubs, 191)
+    message = format_about(RECALL, format_ids(number=191), format_parties(0, 2), number=191)
+    assert hubs[0].read_statuses(message)[0].split()[0] in ("ACTC", "RJCT")
