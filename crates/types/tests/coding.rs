@@ -415,3 +415,12 @@ fn references_and_terms_survive_their_compression() {
         );
     }
 }
+
+#[test]
+fn request_list_has_one_valid_timestamp() {
+    let mut list = Vec::new();
+    serialize_requests(&[], &mut list).unwrap();
+    assert_eq!(deserialize_requests(&mut &list[..]).unwrap(), []);
+    list[size_of::<u32>()] = 1;
+    assert!(deserialize_requests(&mut &list[..]).is_err());
+}

@@ -41,6 +41,9 @@ fn parse_requests(mut rest: &[u8]) -> Result<Vec<Request>, DecodeError> {
     if !rest.is_empty() {
         return Err(DecodeError(format!("{} bytes follow a list of requests", rest.len())));
     }
+    if timestamp != records.first().map_or(0, |record| record.fields.id.created_at) {
+        return Err(DecodeError("the timestamp of a list is not that of its first request".into()));
+    }
     let requests = records.iter().zip(compute_digests(&records)?);
     Ok(requests.filter_map(|(record, digest)| record.create_request(digest)).collect())
 }
