@@ -96,9 +96,11 @@ impl<'a> Operator<'a> {
         get_number(&report, "/summary/row_count")
     }
 
-    pub async fn read_watermark(&self) -> Result<Height> {
+    /// Returns the watermark, and the height that the replica had executed with it.
+    pub async fn read_watermark(&self) -> Result<(Height, Height)> {
         let address = self.plan.placement.get_listen_address(self.member, Port::Operator);
-        Ok(fetch_status(address).await?.replica.history.watermark)
+        let status = fetch_status(address).await?.replica;
+        Ok((status.history.watermark, status.executed_height))
     }
 }
 

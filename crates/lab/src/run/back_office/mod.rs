@@ -94,7 +94,12 @@ impl<'a> BackOffice<'a> {
         let audit_delay_s = measure_delay();
         // The last closed day stays, for members and feeds that return from an outage.
         let first_kept_height = previous.map_or(1, |previous| previous.closing_height + 1);
-        let archive_start_height = first_kept_height.min(self.operator.read_watermark().await?);
+        let (watermark, executed_height) = self.operator.read_watermark().await?;
+        let archive_start_height = first_kept_height.min(watermark);
+        if archive_start_height > previous.map_or(1, |previous| previous.archive_start_height) {
+            // Only a pass that has seen this watermark has verified the archived blocks below it.
+            self.audit.wait_for_height(executed_height + 1).await?;
+        }
         Ok(DayRecord {
             day,
             closed_at_s: convert_to_seconds(closed_at - self.started_at),
