@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from local_cluster import wait_until
+from local_cluster import create_cluster, run_cluster, wait_until
 from payment_lists import TODAY, list_results, pay_file, read_results, write_list
 
 VALIDITY_S = 6
@@ -118,8 +118,19 @@ def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_s
     assert network.read_credit(f"1-{number}") == row_count
 
 
+@pytest.fixture
+def pbft_network(tmp_path):
+    """A replica with a speculative block answers no status query until that commits."""
+    directory = tmp_path / "cluster"
+    create_cluster(directory, policy="fixed:pbft", **GENESIS_PARAMETERS)
+    with run_cluster(directory) as cluster:
+        yield cluster
+    shutil.rmtree(directory)
+
+
 @pytest.mark.parametrize(("number", "pause_s"), [(6, 0), (7, VALIDITY_S + 1)])
-def test_a_timeout_is_not_taken_for_unpaid(network, path, number, pause_s):
+def test_a_timeout_is_not_taken_for_unpaid(pbft_network, path, number, pause_s):
+    network = pbft_network
     rows = "".join(f"0-{number},1-{number},1,T{number}-{index}\n" for index in range(600))
     write_list(path, f"timeout-{number}", REFERENCE_HEADER + rows)
     # A first run declares the list, and the ledger records none of its rejections.
