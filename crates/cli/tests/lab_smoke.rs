@@ -27,16 +27,22 @@ fn smoke_scenario_passes_with_every_request_saved() {
 
     let summary = std::fs::read(directory.path().join("summary.json")).unwrap();
     let summary: Value = serde_json::from_slice(&summary).unwrap();
-    let mut saved_count = 0;
+    let (mut saved_count, mut certificate_ms) = (0, 0.0);
     for phase in summary["phases"].as_array().unwrap() {
         assert_eq!(phase["saved"], phase["offered"], "{text}");
         let stages = phase["stages"].as_array().unwrap();
-        for name in ["to_entry", "seal", "commit", "certificate", "to_terminal"] {
-            let stage = stages.iter().find(|stage| stage["name"] == name).unwrap();
-            assert!(stage["mean_ms"].as_f64().unwrap() > 0.0, "{text}");
+        let get_mean_ms = |name: &str| {
+            stages.iter().find(|stage| stage["name"] == name).unwrap()["mean_ms"].as_f64().unwrap()
+        };
+        for name in ["to_entry", "seal", "commit", "to_terminal"] {
+            assert!(get_mean_ms(name) > 0.0, "{name}: {text}");
         }
+        // A replica's own signature completes the certificate at once if its peers were faster.
+        assert!(get_mean_ms("block_sync") + get_mean_ms("certificate") > 0.0, "{text}");
+        certificate_ms += get_mean_ms("certificate");
         saved_count += phase["saved"].as_u64().unwrap();
     }
+    assert!(certificate_ms > 0.0, "{text}");
     assert!((17_000..19_000).contains(&saved_count), "{text}");
     assert!(summary["check"]["requests_checked"].as_u64().unwrap() > saved_count);
     assert_eq!(summary["faults"][0]["kind"], "crash");
