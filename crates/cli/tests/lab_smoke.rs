@@ -34,11 +34,10 @@ fn smoke_scenario_passes_with_every_request_saved() {
         let get_mean_ms = |name: &str| {
             stages.iter().find(|stage| stage["name"] == name).unwrap()["mean_ms"].as_f64().unwrap()
         };
-        for name in ["to_entry", "seal", "commit", "to_terminal"] {
+        for name in ["to_entry", "seal", "commit", "block_sync", "to_terminal"] {
             assert!(get_mean_ms(name) > 0.0, "{name}: {text}");
         }
-        // A replica's own signature completes the certificate at once if its peers were faster.
-        assert!(get_mean_ms("block_sync") + get_mean_ms("certificate") > 0.0, "{text}");
+        // This stage is 0 with early receipts, so only the whole run must have it.
         certificate_ms += get_mean_ms("certificate");
         saved_count += phase["saved"].as_u64().unwrap();
     }
