@@ -139,7 +139,8 @@ struct HomeArguments {
 fn run_on<T>(runtime: Runtime, command: impl Future<Output = Result<T>>) -> Result<T> {
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for each name lookup, also that of a replica that was passed over.
-    runtime.shutdown_background();
+    // The workers must end first, since a PKCS#11 library frees its state at the exit.
+    runtime.shutdown_timeout(std::time::Duration::from_millis(500));
     result
 }
 
