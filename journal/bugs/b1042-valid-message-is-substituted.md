@@ -6,8 +6,15 @@
 
 **Cause.** The fixes of B860 and B861 allowed a checked name in a nested message only after the document's own element, and required each agent of both sides to be one of the two banks.
 
-**Fix.** A return, a recall or its answer may have its only agents in the underlying transfer, and a payment with a UETR may have its only `TxId` in a nested message. Neither may precede a checked element of that name. The receiving side's agents are not compared ([B1044](b1044-moved-bic-replaces-messages.md)), nor is `RtrChain/DbtrAgt` if `InstgAgt` is the sender.
+**Fix.** A return, a recall or its answer may have its only agents in the underlying transfer, and a nested message may have the only id of a name that the gateway does not verify: a `TxId` or an `OrgnlTxId` beside a UETR, or any id of a recall's original. None may precede a checked element of that name. The receiving side's agents are not compared ([B1044](b1044-moved-bic-replaces-messages.md)), nor is `RtrChain/DbtrAgt` if `InstgAgt` is the sender.
 
-**Cost.** A hub must not take an underlying transfer's agents for the sender. A message is still substituted if another id or an amount occurs only in a nested message, or if it names another member as the sender in `OrgnlTxRef`, or in `RtrChain` without `InstgAgt`.
+**Cost.** A hub must not take an underlying transfer's agents for the sender.
 
-**Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits. `test_an_id_that_only_supplementary_data_has_is_passed_on` is expected to fail.
+**What stays a substitute.** A message must read, to an ordinary XML reader, as what settled. These do not, so passing them on would reopen [B860](b860-document-reads-differently.md) or B861. The substitute has the whole document as its text.
+
+| The message | A reader that selects by name finds |
+|---|---|
+| Has an amount, or an id that would be the reference, only in a nested message | A value that the ledger has not verified, in the place of one that it has |
+| Names another member as the sender in `OrgnlTxRef`, or in `RtrChain` without `InstgAgt` | Another bank as the sender, to which the hub then answers |
+
+**Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits.

@@ -10,4 +10,12 @@
 
 **Cost.** A message may name another member on the receiving side. The sender's agents are still compared with the present directory, so a moved BIC of the sender turns its undelivered messages into substitutes, as in 0.5.0.
 
+**Why that remains.** The substitute has the sender's verified account, and the whole document as its text. Passing the document on needs proof that the BIC was the sender's when it paid, and no fix was found that has it:
+
+| Option | Why not |
+|---|---|
+| Ask the replicas | The state has only the present directory, and no index finds the proposals that changed it. Either needs a new disk format. |
+| Remember earlier directories in the gateway | A restart loses them, so one event would differ between gateways, and between two reads. |
+| Accept a BIC that is now another bank's | That is B861: any bank could send under it. |
+
 **Test.** Case 6 of `test_a_valid_message_is_passed_on`. The test of mutations now compares the location of the receiving side's agents instead of their values. `test_a_message_outlasts_a_move_of_its_senders_bic` is expected to fail.

@@ -10,6 +10,6 @@
 
 **Cost.** None for valid messages.
 
-**Still open.** In a pacs.009, any text in `DbtrAgt`, such as `<X>.</X>`, hides another bank as `Dbtr`. It counts as an unknown agent.
+**The same mistake in a pacs.009.** Any text in `DbtrAgt`, such as `<X>.</X>` or an unknown BIC, hid another bank as `Dbtr`. Now `Dbtr` must be unique, and may be another member only if `DbtrAgt` resolves to the sender. A sender whose `DbtrAgt` is only in its own account map gets a substitute for such a message.
 
-**Test.** Case 5 of `test_a_message_whose_first_sender_is_another_bank_is_substituted`.
+**Test.** Cases 5 to 7 of `test_a_message_whose_first_sender_is_another_bank_is_substituted`, and case 9 of `test_a_valid_message_is_passed_on`.

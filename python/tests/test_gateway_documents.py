@@ -171,6 +171,12 @@ UNDERLYING = f"<UndrlygCstmrCdtTrf>{format_parties(OTHER_BANK, OTHER_BANK)}</Und
 INSTRUCTING_AGENT = format_agent("InstgAgt", SENDER)
 SECOND_HEADER = "</GrpHdr><GrpHdr><DbtrAgt/><CdtrAgt/></GrpHdr>"
 SUPPLEMENT = "<SplmtryData><Envlp><{0}>1</{0}></Envlp></SplmtryData>"
+UNKNOWN_AGENT = format_agent("DbtrAgt", SENDER).replace(BICS[SENDER], "ZZZZDEFFXXX")
+
+
+def format_debtor_edits(agent):
+    """Return the edits that make another bank the `Dbtr` of a pacs.009, with `agent` after it."""
+    return {BICS[SENDER]: BICS[OTHER_BANK], "</Dbtr>": "</Dbtr>" + agent}
 
 
 def format_chain(payer, payee):
@@ -187,6 +193,9 @@ def format_chain(payer, payee):
         (5, "payment", {"</RmtInf>": "</RmtInf>" + SUPPLEMENT.format("TxId")}),
         # The receiver sees this once the BIC has moved to another bank.
         (6, "payment", {BICS[RECEIVER]: BICS[OTHER_BANK]}),
+        (7, "recall", {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}),
+        (8, "return", {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}),
+        (9, "bank payment", format_debtor_edits(format_agent("DbtrAgt", SENDER))),
     ],
 )
 def test_a_valid_message_is_passed_on(network, number, kind, edits):
@@ -196,11 +205,13 @@ def test_a_valid_message_is_passed_on(network, number, kind, edits):
 @pytest.mark.parametrize(
     ("number", "kind", "edits"),
     [
-        (1, "bank payment", {BICS[SENDER]: BICS[OTHER_BANK], "</Dbtr>": "</Dbtr><DbtrAgt/>"}),
+        (1, "bank payment", format_debtor_edits("<DbtrAgt/>")),
         (2, "recall", {"<OrgnlTxRef>": "<OrgnlTxRef>" + UNDERLYING}),
         (3, "return", {"<RtrRsnInf>": format_chain(OTHER_BANK, RECEIVER)}),
         (4, "payment", {format_parties(SENDER, RECEIVER): UNDERLYING}),
         (5, "payment", {format_parties(SENDER, RECEIVER): UNDERLYING, "</GrpHdr>": SECOND_HEADER}),
+        (6, "bank payment", format_debtor_edits("<DbtrAgt><X>.</X></DbtrAgt>")),
+        (7, "bank payment", format_debtor_edits(UNKNOWN_AGENT)),
     ],
 )
 def test_a_message_whose_first_sender_is_another_bank_is_substituted(network, number, kind, edits):
@@ -242,12 +253,6 @@ def test_a_quiet_gateway_follows_the_directory_in_events_and_payments(network, t
         event = next(own for own in events if own.get("reference") == uetr)
         events.close()
     assert (network.read_credit("3-7"), event.get("content")) == (100, "substitute")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1042")
-def test_an_id_that_only_supplementary_data_has_is_passed_on(network):
-    edits = {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}
-    assert read_content(network, "recall", create_uetr(9_001), edits) == "message"
 
 
 @pytest.mark.xfail(strict=False, raises=AssertionError, reason="B1044")

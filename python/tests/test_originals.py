@@ -43,6 +43,10 @@ def format_ids(end_to_end=None, transaction=None, number=None, position=None):
     return "".join(f"<Orgnl{name}>{text}</Orgnl{name}>" for name, text in ids.items() if text)
 
 
+def format_date(text):
+    return f"<OrgnlIntrBkSttlmDt>{text}</OrgnlIntrBkSttlmDt>"
+
+
 def format_about(definition, ids, elements="", payer=None, number=0):
     message = format_followup(definition, number, elements, payer)
     return re.sub("<OrgnlUETR>.*</OrgnlUETR>", ids, message)

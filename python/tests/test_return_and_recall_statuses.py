@@ -6,7 +6,7 @@ import time
 
 import pytest
 from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
-from iso_messages import BICS, create_uetr, format_agent
+from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
 from test_originals import (
     ACCEPTANCE,
     ANSWER,
@@ -14,6 +14,7 @@ from test_originals import (
     RECALL,
     RECALL_ANSWER,
     format_about,
+    format_date,
     format_ids,
     format_payment,
     format_return,
@@ -222,14 +223,40 @@ def test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference(networ
     assert hubs[1].read_statuses(format_returns(format_return(ids, return_id="R120"))) == ["ACSC"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1035: only the directory resolves the payer's agent")
 def test_a_credit_is_found_after_its_payers_agent_has_moved(network, hubs, tmp_path):
     change_directory(network, tmp_path / "add", "--set", "HHHHESMMXXX=0-8")
     status = hubs[0].post_message(format_payment(130).replace(BICS[0], "HHHHESMMXXX"))[0]
     ids = format_ids(number=130, position=status.findtext("{*}ClrSysRef"))
+    returns = format_returns(format_return(ids, return_id="R130")).replace(BICS[0], "HHHHESMMXXX")
+    assert read_final_statuses(hubs[1], returns) == ["ACSC"]
     change_directory(network, tmp_path / "move", "--set", "HHHHESMMXXX=2-7")
     parties = format_parties(0, 1).replace(BICS[0], "HHHHESMMXXX")
-    assert hubs[1].read_statuses(format_about(ENQUIRY, ids, parties)) == ["ACSC"]
+    for bank, definition, own_ids, expected in [
+        (0, ENQUIRY, ids, "ACSC"),
+        (1, ENQUIRY, ids, "ACSC"),
+        (1, ENQUIRY, format_ids(transaction="R130", number=130), "ACSC"),
+        (1, RECALL_ANSWER, ids, "ACTC"),
+    ]:
+        assert hubs[bank].read_statuses(format_about(definition, own_ids, parties)) == [expected]
+    assert hubs[1].read_statuses(format_about(ENQUIRY, ids, format_parties(2, 1))) == ["PDNG NOOR"]
+
+
+@pytest.mark.xfail(strict=True, reason="B1035: the ledger keeps no earlier directory")
+def test_a_credit_is_found_by_name_after_its_payers_agent_has_moved(network, hubs, tmp_path):
+    change_directory(network, tmp_path / "add", "--set", "JJJJESMMXXX=0-8")
+    hubs[0].post_message(format_payment(132).replace(BICS[0], "JJJJESMMXXX"))
+    change_directory(network, tmp_path / "move", "--set", "JJJJESMMXXX=2-7")
+    enquiry = format_followup(ENQUIRY, 132, payer=0).replace(BICS[0], "JJJJESMMXXX")
+    assert hubs[1].read_statuses(enquiry) == ["ACSC"]
+
+
+def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network, hubs):
+    document = format_payment(131, payer=1, payee=2).split("\n", 1)[1]
+    client = network.create_client()
+    request = client.sign_transfer("0-5", "1-5", 500, document, reference=create_uetr(131))
+    position = "{}:{}".format(*client.submit_request(request).receipt.position)
+    enquiry = format_about(ENQUIRY, format_ids(number=131, position=position), format_parties(1, 2))
+    assert hubs[1].read_statuses(enquiry) == ["PDNG NOOR"]
 
 
 @pytest.mark.xfail(strict=True, reason="B1034: the irregular spellings of an id have no bound")
@@ -240,8 +267,21 @@ def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(netw
     assert hubs[0].read_statuses(format_payment(80, "INV 80", has_uetr=False)) != ["ACSC"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1091: a stated payee must match the payment's")
-def test_a_recall_that_names_another_payee_gets_a_final_status(hubs):
+def test_a_recall_that_names_another_payee_goes_to_the_bank_that_was_paid(hubs):
     settle_payment(hubs, 191)
-    message = format_about(RECALL, format_ids(number=191), format_parties(0, 2), number=191)
-    assert hubs[0].read_statuses(message)[0].split()[0] in ("ACTC", "RJCT")
+    position = settle_payment(hubs, 192, "T-192", has_uetr=False)
+    name = format_ids(transaction="T-192")
+    originals = [
+        (format_ids(number=191), "ACTC"),
+        (format_ids(transaction="T-192", position=position), "ACTC"),
+        (name + format_date(CREATION_TIME[:10]), "ACTC"),
+        # These may concern an earlier payment with that `TxId`, to the bank that they name.
+        (name + format_date("2020-01-01"), "ACTC"),
+        (name, "PDNG NOOR"),
+    ]
+    for number, (ids, expected) in enumerate(originals * 2):
+        message = format_about(RECALL, ids, format_parties(0, 2), number=1910 + number % 5)
+        assert hubs[0].read_statuses(message) == [expected]
+    events = list_events(hubs, 1, "recall", "F191", 193)
+    assert [own.findtext(".//{*}Id") for own in events] == ["F1910", "F1911", "F1912"]
+    assert hubs[2].find_event("recall", "F191").findtext(".//{*}Id") == "F1913"

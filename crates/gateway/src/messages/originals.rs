@@ -1,5 +1,7 @@
 //! Finds the payment that a transaction is about, and compares it with all that the transaction states.
 
+use std::cmp::Ordering;
+
 use anyhow::Result;
 use futures_util::future::try_join_all;
 use wulan_client::ClientError;
@@ -62,22 +64,21 @@ impl MessageRun {
         entry: &Entry,
         position: EntryPosition,
     ) -> Result<Result<bool, Fault>> {
-        let mut result = match kind {
+        let check_entry = |original: &Original| match kind {
             PaymentKind::Transfer => original.check_transfer(&entry.operation, position),
             PaymentKind::Return => original.check_return(&entry.operation, position),
-        }
-        .map(|()| false);
-        // The payee's agent may have moved to another bank since this bank paid it.
-        let bank = self.service.terminal.get_bank();
+        };
+        let mut result = check_entry(original).map(|()| false);
+        // An agent may have moved to another bank since the payment.
         if result.is_err()
-            && kind == PaymentKind::Transfer
-            && original.has_payee_agent()
+            && original.has_agent()
             && entry.classify_row().is_some()
-            && entry.operation.get_transfer().is_some_and(|(from, ..)| from.bank == bank)
+            && entry.operation.get_transfer().is_some()
             && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
-            && let Some(confirmed) = original.confirm_payee_agent(&receipt)
+            && let Some(confirmed) =
+                original.confirm_agents(&receipt, self.service.terminal.get_bank())
         {
-            result = confirmed.check_transfer(&entry.operation, position).map(|()| false);
+            result = check_entry(&confirmed).map(|()| false);
         }
         if result.is_ok()
             && entry.classify_row().is_some()
@@ -90,8 +91,25 @@ impl MessageRun {
             .map_err(|error| Fault::from_error(&error, UNKNOWN_ORIGINAL)))
     }
 
+    /// Calls [`Original::compare_date`], and fetches the remittance of `receipt` if that could matter.
+    pub(super) async fn compare_date(
+        &self,
+        original: &Original,
+        receipt: &Receipt,
+    ) -> Result<Option<Ordering>> {
+        if !original.has_date() {
+            return Ok(None);
+        }
+        let time_zone = &self.service.terminal.read_settings().await?.rules.time_zone;
+        Ok(match original.compare_date(receipt, time_zone) {
+            None => (self.ledger.fetch_complete_receipt(receipt.get_position()).await?)
+                .and_then(|own| original.compare_date(&own, time_zone)),
+            order => order,
+        })
+    }
+
     /// Reads this bank's row at `position`, or the resolution of that reservation.
-    async fn fetch_row(
+    pub(super) async fn fetch_row(
         &self,
         original: &Original,
         position: EntryPosition,

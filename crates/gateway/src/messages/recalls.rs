@@ -3,6 +3,8 @@
 //! No query covers their records, and their route depends on the history and the directory. So only
 //! a recorded rejection is final.
 
+use std::cmp::Ordering;
+
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use wulan_payment_file::iso20022::fault::{DUPLICATE, FORBIDDEN_ELEMENT, Fault, UNKNOWN_ORIGINAL};
@@ -14,7 +16,7 @@ use wulan_types::{
 };
 
 use super::MessageRun;
-use super::originals::{Miss, PaymentKind};
+use super::originals::{FoundPayment, Miss, PaymentKind};
 
 const DELIVERED: TransactionStatus =
     TransactionStatus { code: StatusCode::Delivered, reason: None, position: None };
@@ -69,13 +71,46 @@ fn convert_answer(answer: Answer) -> Result<RecallRecord> {
 }
 
 impl MessageRun {
+    /// A request goes to the bank that was paid, whichever it names, if its ids leave no doubt about the payment.
+    async fn find_recalled_payment(
+        &self,
+        message: &RecallMessage,
+    ) -> Result<Result<FoundPayment, Miss>> {
+        let mut original = message.original.clone();
+        let result = self.find_payment(&original, PaymentKind::Transfer, true).await?;
+        if message.kind != RecallKind::Request
+            || matches!(result, Ok(_) | Err(Miss::Absent(_)))
+            || original.list_references().is_empty()
+            || original.payee_bank.take().is_none()
+        {
+            return Ok(result);
+        }
+        let payment = match self.find_payment(&original, PaymentKind::Transfer, true).await? {
+            Ok(payment) if original.position.is_some() => return Ok(Ok(payment)),
+            Ok(payment) => payment,
+            Err(_) => return Ok(result),
+        };
+        let Some(position) = payment.result.position else { return Ok(result) };
+        let Ok(receipt) = self.fetch_row(&original, position).await? else { return Ok(result) };
+        let message = format!(
+            "the latest payment with that id, at {position}, went to another bank; state that bank, OrgnlIntrBkSttlmDt or OrgnlClrSysRef"
+        );
+        let fault = Fault::new(UNKNOWN_ORIGINAL, message);
+        Ok(match (self.compare_date(&original, &receipt).await?, original.get_uetr()) {
+            // The id was used again, and no search finds the earlier payment.
+            (Some(Ordering::Less), _) => Err(Miss::Absent(fault)),
+            (Some(Ordering::Equal), _) | (_, Some(_)) => Ok(payment),
+            (_, None) => Err(Miss::OtherPayment(fault)),
+        })
+    }
+
     /// Returns the route, and the original's entry if the replicas have it.
     async fn find_route(
         &self,
         message: &RecallMessage,
     ) -> Result<Result<(Route, Option<(Entry, EntryPosition)>), TransactionStatus>> {
         let is_request = message.kind == RecallKind::Request;
-        let entry = match self.find_payment(&message.original, PaymentKind::Transfer, true).await? {
+        let entry = match self.find_recalled_payment(message).await? {
             Ok(payment) if is_request && payment.result.status != RowStatus::Settled => {
                 return Ok(Err(create_pending_status(
                     UNKNOWN_ORIGINAL,

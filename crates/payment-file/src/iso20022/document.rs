@@ -4,7 +4,7 @@
 use std::io::Cursor;
 
 use anyhow::{Context, Result, ensure};
-use wulan_types::{BankId, Currency, Operation, RecallKind, ReferencedTransfer};
+use wulan_types::{BankId, Currency, Date, Operation, RecallKind, ReferencedTransfer};
 
 use super::agents::{Agent, find_agent_account, find_unresolved_agent, has_other_bank};
 use super::content::format_remittance;
@@ -13,6 +13,7 @@ use super::kind::MessageKind;
 use super::named_elements::{CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS};
 use super::record::Record;
 use super::references::{TransactionIds, parse_reference, read_ids};
+use super::terms::parse_date;
 use super::xml_reader::MessageReader;
 use super::{AccountMap, DerivationInput, NAMESPACE_PREFIX, Original};
 
@@ -188,12 +189,16 @@ impl Document {
     /// that agent in its answer would otherwise answer the other bank's payment.
     pub fn has_other_payer(&self, bank: BankId, account_map: &AccountMap) -> bool {
         let records = [&self.header, &self.transaction];
-        let has_own_instructing_agent = records.iter().any(|record| {
-            find_agent_account(record, &["InstgAgt"], account_map)
-                .is_some_and(|own| own.bank == bank)
-        });
+        let is_sender = |record: &Record, path| {
+            find_agent_account(record, &[path], account_map).is_some_and(|own| own.bank == bank)
+        };
         let [mut paths, _] = CheckedPaths::new(self.kind, &self.transaction).agents;
-        paths.retain(|&path| path != FIRST_RETURN_AGENT_PATH || !has_own_instructing_agent);
+        // These may precede the sender in the chain, but only if a later agent identifies it.
+        paths.retain(|&path| match path {
+            FIRST_RETURN_AGENT_PATH => !records.iter().any(|own| is_sender(own, "InstgAgt")),
+            "Dbtr" => !is_sender(&self.transaction, "DbtrAgt"),
+            _ => true,
+        });
         (records.iter())
             .any(|record| paths.iter().any(|path| has_other_bank(record, path, bank, account_map)))
     }
@@ -202,8 +207,28 @@ impl Document {
         read_ids(self.kind, &self.transaction)
     }
 
-    pub(super) fn find_creditor_agent(&self) -> Option<Agent> {
-        find_unresolved_agent(&self.transaction, "CdtrAgt")
+    /// Returns whether it names the unresolved `agent` as the payer's (side 0) or the payee's (side 1).
+    /// Those of a return are the sides of its credit.
+    pub(super) fn has_agent(&self, side: usize, agent: &Agent) -> bool {
+        let paths: [&[&str]; 2] = match self.kind {
+            MessageKind::Return => {
+                [&["OrgnlTxRef/DbtrAgt", "InstdAgt"], &["OrgnlTxRef/CdtrAgt", "InstgAgt"]]
+            }
+            MessageKind::BankTransfer => [&["DbtrAgt", "Dbtr"], &["CdtrAgt", "Cdtr"]],
+            _ => [&["DbtrAgt"], &["CdtrAgt"]],
+        };
+        let find_first = |path| {
+            [&self.transaction, &self.header]
+                .into_iter()
+                .find_map(|own| find_unresolved_agent(own, path))
+        };
+        paths[side].iter().copied().find_map(find_first).as_ref() == Some(agent)
+    }
+
+    pub(super) fn find_settlement_date(&self) -> Option<Date> {
+        let records = [&self.transaction, &self.header].into_iter();
+        parse_date(records.flat_map(|own| own.list_texts("IntrBkSttlmDt")).next()?.trim_ascii())
+            .ok()
     }
 
     /// Returns the text that a statement shows.

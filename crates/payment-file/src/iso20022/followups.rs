@@ -17,8 +17,6 @@ use super::fault::{
 };
 use super::kind::MessageKind;
 use super::record::Record;
-
-use super::terms::parse_date;
 use super::{AccountMap, DerivationInput, MessageRules, Original};
 
 const PAYER_PATH: &str = "OrgnlTxRef/DbtrAgt";
@@ -76,13 +74,11 @@ pub(super) struct FollowupReader<'a> {
     dropped_name: Option<String>,
 }
 
-fn has_expired_date(record: &Record, rules: &MessageRules) -> bool {
+fn has_expired_date(original: &Original, rules: &MessageRules) -> bool {
     let now = Timestamp::now().as_microsecond().unsigned_abs();
-    let texts = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"]
-        .into_iter()
-        .flat_map(|path| record.list_texts(path));
-    let mut dates = texts.flat_map(|text| parse_date(text.trim_ascii()));
-    dates.any(|date| rules.time_zone.get_day_start(date).saturating_add(MIN_RECALL_AGE) < now)
+    original.date.is_some_and(|date| {
+        rules.time_zone.get_day_start(date).saturating_add(MIN_RECALL_AGE) < now
+    })
 }
 
 impl<'a> FollowupReader<'a> {
@@ -193,7 +189,11 @@ impl<'a> FollowupReader<'a> {
         original.payee_bank = self.find_account(&[(record, PAYEE_PATH)]).map(|own| own.bank);
         // A pacs.002 moves money, so its agents must match in any case.
         if self.kind != MessageKind::Status {
-            original.payee_agent = find_unresolved_agent(record, PAYEE_PATH);
+            let payer_agent = find_unresolved_agent(record, PAYER_PATH);
+            original.agents = [
+                payer_agent.filter(|_| self.kind != MessageKind::Recall),
+                find_unresolved_agent(record, PAYEE_PATH),
+            ];
         }
         Ok(original)
     }
@@ -204,7 +204,7 @@ impl<'a> FollowupReader<'a> {
         if original.position.is_none() {
             original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }
-        (original.payee_bank, original.payee_agent) = (Some(self.bank), None);
+        (original.payee_bank, original.agents[1]) = (Some(self.bank), None);
         Ok(original)
     }
 
@@ -325,9 +325,9 @@ impl<'a> FollowupReader<'a> {
             derivation_input: derivation_input.context("a recall has a derived reference")?,
             content_tag: compute_content_tag(header, record),
             document,
+            is_original_expired: has_expired_date(&original, self.rules),
             original: original.without_amounts(),
             accounts: sender.filter(|own| own.bank == own_bank).zip(receiver),
-            is_original_expired: has_expired_date(record, self.rules),
             fault: fault.or(size_fault),
         })
     }

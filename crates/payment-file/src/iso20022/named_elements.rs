@@ -30,16 +30,8 @@ fn get_name(path: &str) -> &str {
 impl CheckedPaths {
     pub fn new(kind: MessageKind, transaction: &Record) -> Self {
         // In a pacs.009 the parties are banks, which need no agent.
-        let select_party = |agent: &'static str, party| {
-            if kind != MessageKind::BankTransfer {
-                return vec![agent];
-            }
-            let has_element = transaction.list_element_paths().any(|path| path == agent);
-            let fields = transaction.list_fields(&[agent, "/"].concat());
-            let is_empty = fields.iter().all(|(_, text)| text.is_empty());
-            Vec::from_iter(
-                has_element.then_some(agent).into_iter().chain(is_empty.then_some(party)),
-            )
+        let find_agent = |agent: &'static str| {
+            transaction.list_element_paths().any(|path| path == agent).then_some(agent)
         };
         let (payer, payee) = ("OrgnlTxRef/DbtrAgt", "OrgnlTxRef/CdtrAgt");
         let (mut senders, mut receivers) = match kind {
@@ -48,7 +40,13 @@ impl CheckedPaths {
             }
             MessageKind::Recall => (vec!["Assgnr", payer], vec!["Assgne", payee]),
             MessageKind::RecallAnswer => (vec!["Assgnr", payee], vec!["Assgne", payer]),
-            _ => (select_party("DbtrAgt", "Dbtr"), select_party("CdtrAgt", "Cdtr")),
+            MessageKind::BankTransfer => {
+                let senders = find_agent("DbtrAgt").into_iter().chain(["Dbtr"]).collect();
+                let fields = transaction.list_fields("CdtrAgt/");
+                let party = fields.iter().all(|(_, text)| text.is_empty()).then_some("Cdtr");
+                (senders, find_agent("CdtrAgt").into_iter().chain(party).collect())
+            }
+            _ => (vec!["DbtrAgt"], vec!["CdtrAgt"]),
         };
         senders.push("InstgAgt");
         receivers.push("InstdAgt");
@@ -96,8 +94,15 @@ impl CheckedPaths {
                 } else if !found_names.contains(&name) {
                     let is_underlying_agent = !kind.is_transfer()
                         && UNDERLYING_AGENT_PATHS.iter().any(|own| path.ends_with(own));
-                    // Beside a UETR, the TxId is not the reference.
-                    let is_unused_id = name == "TxId" && found_names.contains(&"UETR");
+                    // Beside a UETR, the TxId is not the reference, and a recall's original is not verified.
+                    let is_unused_id = match name {
+                        _ if !kind.is_transfer() && kind != MessageKind::Return => {
+                            name.starts_with("Orgnl")
+                        }
+                        "TxId" => found_names.contains(&"UETR"),
+                        "OrgnlTxId" => found_names.contains(&"OrgnlUETR"),
+                        _ => false,
+                    };
                     if !is_underlying_agent && !is_unused_id {
                         return false;
                     }

@@ -3,8 +3,13 @@
 //! A position selects an entry, and every other stated value must match it. Without one, the name is
 //! only a search, whose failure is never final.
 
+use std::cmp::Ordering;
+
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{BankId, Currency, EntryPosition, Operation, Receipt, Reference};
+use wulan_types::{
+    BankId, ContentRule, Currency, Date, EntryPosition, Operation, PaymentDate, Receipt, Reference,
+    TimeZone,
+};
 
 use super::Document;
 use super::MAX_ID_CHARACTERS;
@@ -12,8 +17,10 @@ use super::agents::Agent;
 use super::fault::{Fault, MISSING_ELEMENT, UNKNOWN_ORIGINAL, WithCode};
 use super::record::Record;
 use super::references::{is_absent_id, list_id_spellings, normalize_id};
+use super::terms::parse_date;
 
 const AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
+const DATE_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"];
 /// In the order of [`super::TransactionIds`].
 const ID_PATHS: [&str; 4] = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
 
@@ -23,9 +30,11 @@ pub struct Original {
     pub position: Option<EntryPosition>,
     pub payer_bank: Option<BankId>,
     pub payee_bank: Option<BankId>,
-    /// The stated agent from which today's directory has given `payee_bank`. The payment may have been
-    /// made under another directory.
-    pub(super) payee_agent: Option<Agent>,
+    /// The stated agents from which today's directory has given `payer_bank` and `payee_bank`. The
+    /// payment may have been made under another directory.
+    pub(super) agents: [Option<Agent>; 2],
+    /// The earliest of [`DATE_PATHS`]. It only tells apart payments with one name.
+    pub(super) date: Option<Date>,
     /// Whether `OrgnlTxId` may be the `RtrId` of a return of the payment with this UETR.
     pub(super) may_name_return: bool,
     /// Those of [`ID_PATHS`], as they are written.
@@ -49,11 +58,13 @@ impl Original {
         position_path: &str,
         currency: Currency,
     ) -> Result<Self> {
+        let dates = DATE_PATHS.into_iter().flat_map(|path| record.list_texts(path));
         let mut original = Self {
             position: record.find_text(position_path)?.and_then(|text| text.parse().ok()),
             payer_bank: None,
             payee_bank: None,
-            payee_agent: None,
+            agents: [None, None],
+            date: dates.flat_map(|text| parse_date(text.trim_ascii())).min(),
             may_name_return: false,
             ids: Default::default(),
             // One in another currency is not the ledger's amount.
@@ -125,14 +136,54 @@ impl Original {
         self.amounts.iter().flatten().all(|&own| own == amount)
     }
 
-    pub fn has_payee_agent(&self) -> bool {
-        self.payee_agent.is_some()
+    pub fn has_agent(&self) -> bool {
+        self.agents != [None, None]
     }
 
-    /// Returns this original without its payee's bank, if the message of `receipt` has the same `CdtrAgt`.
-    pub fn confirm_payee_agent(&self, receipt: &Receipt) -> Option<Self> {
-        let agent = parse_document(receipt)?.find_creditor_agent()?;
-        (self.payee_agent == Some(agent)).then(|| Self { payee_bank: None, ..self.clone() })
+    pub fn has_date(&self) -> bool {
+        self.date.is_some()
+    }
+
+    /// Returns this original without the banks of the agents that the message of `receipt` has too.
+    /// `own_bank` is that of the hub that states it.
+    pub fn confirm_agents(&self, receipt: &Receipt, own_bank: BankId) -> Option<Self> {
+        let (document, operation) = (parse_document(receipt)?, &receipt.proof.entry.operation);
+        let stated_sender =
+            if operation.get_return().is_some() { self.payee_bank } else { self.payer_bank };
+        // Another bank's message must not make its payment pass for one of `own_bank`.
+        if stated_sender == Some(own_bank) && operation.get_transfer()?.0.bank != own_bank {
+            return None;
+        }
+        let mut original = self.clone();
+        for (side, bank) in
+            [&mut original.payer_bank, &mut original.payee_bank].into_iter().enumerate()
+        {
+            bank.take_if(|_| {
+                self.agents[side].as_ref().is_some_and(|own| document.has_agent(side, own))
+            });
+        }
+        Some(original)
+    }
+
+    /// Compares the stated date with those of the payment of `receipt`: its own, its message's and that
+    /// of its block. Returns `None` if none is stated, or if only an absent remittance could have it.
+    pub fn compare_date(&self, receipt: &Receipt, time_zone: &TimeZone) -> Option<Ordering> {
+        let (stated, terms) = (self.date?, receipt.proof.entry.operation.get_terms());
+        let document = parse_document(receipt);
+        let mut dates = vec![time_zone.get_date(receipt.certificate.header.ledger_time)];
+        dates.extend(document.as_ref().and_then(Document::find_settlement_date));
+        dates.extend(terms.date.map(|date| match date {
+            PaymentDate::Day(day) => day,
+            PaymentDate::AcceptedAt(time) => time_zone.get_date(time),
+        }));
+        if dates.contains(&stated) {
+            return Some(Ordering::Equal);
+        }
+        let is_message = (terms.content_tag)
+            .is_some_and(|tag| tag.rule.get_base_rule() == ContentRule::ISO_TRANSACTION);
+        let has_all_dates =
+            document.is_some() || !is_message || matches!(terms.date, Some(PaymentDate::Day(_)));
+        dates.iter().min().filter(|_| has_all_dates).map(|first| stated.cmp(first))
     }
 
     fn check_banks(&self, payer_bank: BankId, payee_bank: BankId) -> Result<()> {
