@@ -25,4 +25,5 @@ mod remittances;
 mod retired_keys;
 mod scheme;
 mod setup;
+mod status_format;
 mod whole_day;

@@ -23,6 +23,7 @@ pub struct NodeStatus {
     pub member_names: Vec<String>,
     /// Whether requests settle, and if not why, and which members are not healthy, as a sentence.
     pub summary: String,
+    #[serde(serialize_with = "serialize_warnings")]
     pub warnings: BTreeMap<Warning, String>,
     pub member_notes: Vec<MemberNotes>,
     /// Whether the members that it does not hear form a quorum, which may be settling without it.
@@ -58,11 +59,20 @@ pub struct NodeStatus {
     pub history: HistoryHealth,
 }
 
+/// Omits `PlaintextOrdered`, since `wulan status` of 0.5.0 fails on an unknown key. The fields
+/// `plaintext` and `summary` report it.
+fn serialize_warnings<S: serde::Serializer>(
+    warnings: &BTreeMap<Warning, String>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    serializer.collect_map(warnings.iter().filter(|(key, _)| **key != Warning::PlaintextOrdered))
+}
+
 /// What the node adds to the replica's view of one member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MemberNotes {
-    /// Its health, or a more specific cause: `invalid_signature`, `late`, or `unreachable` and
-    /// `congested` if this replica's own links can explain it.
+    /// Its health, or a more specific cause: `invalid_signature`, `late`, `link_broken`, or
+    /// `unreachable` and `congested` if this replica's own links can explain it.
     pub label: String,
     /// How far it trails the latest height that this replica has heard of, if that is known.
     pub lag_blocks: Option<u64>,
