@@ -8,6 +8,6 @@
 
 **Fix.** A resolution must follow its reservation, so retired keys cannot resolve a later one. For earlier ones, `require_confirmation` checks the block against the current keys. It now also covers lookups by reference, `find_credit`, `fetch_row_receipt`, and the receipt that completes or replaces a repeat's. A feed compares a resolution's receipt with its row.
 
-**Cost.** Each such receipt from before a key change takes two more queries. If its block cannot be confirmed, the call fails or has no receipt. `fetch_receipt` and `fetch_receipts` still confirm nothing, so a return's original that is read by position stays part of K24.
+**Cost.** Each such receipt from before a key change takes two more queries. If its block cannot be confirmed, the call fails or has no receipt.
 
 **Test.** `a_resolution_cannot_precede_its_reservation` and `no_lookup_returns_an_unconfirmed_receipt_of_retired_keys`.

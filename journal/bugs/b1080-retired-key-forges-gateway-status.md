@@ -8,6 +8,6 @@
 
 **Fix.** Both call `require_confirmation`. An unconfirmed entry is an error that is never a refusal, so the result stays open.
 
-**Cost.** Each such entry from before a key change takes two more queries. While a replica forges it, or its block cannot be confirmed, the enquiry stays `PDNG`.
+**Cost.** Each such entry from before a key change takes two more queries. While a replica forges it, the enquiry stays `PDNG`. A block that [too few members have](b1086-one-archive-below-gap.md) counts as pruned.
 
-**Test.** `no_lookup_returns_an_unconfirmed_receipt_of_retired_keys` covers `fetch_entry`. Only the tester's script covers `fetch_complete_receipt`.
+**Test.** `no_lookup_returns_an_unconfirmed_receipt_of_retired_keys` covers `fetch_entry`. `no_read_by_position_returns_a_forged_receipt` covers the read behind `fetch_complete_receipt`.

@@ -8,10 +8,20 @@
 
 **Fix.** A receipt without f + 1 current signers is `unknown` with `has_retired_signers`, until a block proof or, where none exists, f + 1 current members confirm its header. That holds for `verify-receipt`, `verify-positions`, `disclose-remittance`, Python's `verify_receipt` and `verify_closed_day`, and lookups by id. The commands ask the members if they have a key, and can save the proof for offline use.
 
-Statements of retired keys still verify, and the ledger still accepts such a receipt as the original of a return. A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
+The client confirms each receipt that it returns: those of lookups, of reads by position, of a closed day and of a submitted request. Only a page's receipts are instead compared with its verified rows.
+Rust's `Cluster::verify_receipt` fails for retired signers. `wulan return --original-receipt` confirms its file.
 
-**Cost.** Real receipts need the same confirmation once one of their f + 1 signers has replaced its keys. One whose block no member or archive has can never be confirmed.
+A statement is treated like a receipt. `verify-statement` confirms it by new signatures or by a replay, and Python's `verify_statement` and Rust's `Statement::verify_proof` fail. That includes the proof of its currency, which an export now renews.
 
-**Test.** `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation` and `test_python_needs_a_block_proof_for_a_receipt_of_retired_keys`.
-`retired_keys_forge_no_statement_from_before_their_retirement`, `retired_keys_forge_no_original_from_before_their_change` and, for Rust's `Cluster::verify_receipt` alone,
-`retired_keys_forge_no_receipt_from_before_their_retirement` are expected to fail.
+**What cannot be fixed.** The ledger still accepts such a receipt as the original of a return. It keeps no old header, and a return has no room for a block proof: a new operation would be a row that terminals of 0.5.0 cannot decode.
+So the forged and the real original give it equal inputs, and refusing both would end the return window of every credit at a key change. Only a key that may debit the credited account can submit that return, and it pays from that account, as it could by a transfer.
+The receiving bank gets money, with a link to a payment that it never made.
+
+A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
+
+**Cost.** Real receipts and statements need the same confirmation once one of their f + 1 signers has replaced its keys. That is one more query for each block that a call reads.
+One whose blocks too few members have [can never be confirmed](b1086-one-archive-below-gap.md), and needs `--allow-retired-keys`.
+
+**Test.** `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation`, `a_statement_that_a_retired_key_could_have_forged_needs_a_confirmation`, `test_python_needs_a_block_proof_for_a_receipt_of_retired_keys`,
+`no_read_by_position_returns_a_forged_receipt`, `a_stored_request_gets_no_unconfirmed_receipt`, and the three `retired_keys_forge_no_…` tests of the client.
+`retired_keys_forge_no_original_from_before_their_change` is expected to fail.

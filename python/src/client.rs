@@ -443,6 +443,7 @@ impl Terminal {
             Ok(Lookup::Inconclusive(_)) => Settlement::Inconclusive(Rejection::Expired),
             Ok(Lookup::NoVerdict(reason)) => Settlement::Inconclusive(reason),
             Err(ClientError::Refused(reason)) => Settlement::Refused(reason),
+            Err(ClientError::UnconfirmedReceipt(_)) => Settlement::Unknown,
             Err(error) if !error.is_transient() => return Err(convert_client_error(error)),
             Ok(Lookup::Undecided) | Err(_) => Settlement::Unknown,
         };

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use pyo3::prelude::*;
 use wulan_types::{
     BankId, ClientSigner, Ed25519, Enrolment, Genesis, Outcome, Reference, Rejection,
-    SignatureScheme,
+    SignatureScheme, StatementError,
 };
 
 use crate::money::{Currency, ReturnLink};
@@ -95,7 +95,7 @@ impl Cluster {
         allow_retired_keys: bool,
     ) -> PyResult<Receipt> {
         let mut receipt: wulan_types::Receipt = parse_proof(receipt_json, "a receipt")?;
-        if !self.get_state().verify_receipt(&receipt) {
+        if !self.get_state().verify_receipt_signatures(&receipt) {
             return Err(InvalidReceiptError::new_err(format!(
                 "the Merkle path, the remittance or the signatures are invalid for cluster {}",
                 self.get_id()
@@ -131,12 +131,22 @@ impl Cluster {
         Ok(Receipt(Box::new(receipt)))
     }
 
-    fn verify_statement(&self, python: Python<'_>, statement_json: &str) -> PyResult<Statement> {
+    #[pyo3(signature = (statement_json, *, allow_retired_keys=false))]
+    fn verify_statement(
+        &self,
+        python: Python<'_>,
+        statement_json: &str,
+        allow_retired_keys: bool,
+    ) -> PyResult<Statement> {
         let committee = self.get_state().get_committee();
         python.detach(|| {
             let statement: wulan_types::Statement = parse_proof(statement_json, "a statement")?;
-            let result = statement.verify_proof(&committee);
-            result.map_err(|error| InvalidReceiptError::new_err(error.to_string()))?;
+            match statement.verify_proof(&committee) {
+                Err(StatementError::RetiredSigners) if allow_retired_keys => {}
+                result => {
+                    result.map_err(|error| InvalidReceiptError::new_err(error.to_string()))?
+                }
+            }
             Ok(Statement(statement))
         })
     }
@@ -149,7 +159,9 @@ impl Cluster {
         allow_retired_keys: bool,
     ) -> PyResult<ClosedDay> {
         let closed: wulan_types::ClosedDay = parse_proof(closed_day_json, "a closed day")?;
-        if !(self.get_state().verify_receipt(&closed.receipt) && closed.verify_positions()) {
+        if !(self.get_state().verify_receipt_signatures(&closed.receipt)
+            && closed.verify_positions())
+        {
             let message =
                 format!("the receipt does not prove the positions in cluster {}", self.get_id());
             return Err(InvalidReceiptError::new_err(message));

@@ -10,8 +10,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
 use wulan_types::{
     BankId, CertifiedChange, CertifiedCurrency, Committee, Currency, Digest, Ed25519, Genesis,
-    Identity, KeyDirectory, KeyHistory, KeyRole, Micros, Participants, PublicKey, Receipt,
-    ReplicaId, SignatureScheme,
+    Identity, KeyDirectory, KeyHistory, KeyRole, Micros, Participants, PublicKey, ReplicaId,
+    SignatureScheme,
 };
 
 use crate::connection::ConnectionPool;
@@ -228,11 +228,6 @@ impl Cluster {
     pub(crate) fn claim_key_refresh(&self, now: Micros) -> bool {
         let postpone = |time| (now >= time).then_some(now + KEY_REFRESH_INTERVAL);
         self.key_refresh_at.fetch_update(Relaxed, Relaxed, postpone).is_ok()
-    }
-
-    /// Verifies the Merkle path and f + 1 signatures. The caller compares the entry with its request.
-    pub fn verify_receipt(&self, receipt: &Receipt) -> bool {
-        self.verifier.verify_receipt(receipt)
     }
 
     /// Returns the monotonic time that all clients of this cluster pass to their terminals.

@@ -29,6 +29,17 @@ impl Client {
         Ok(cluster.get_currency())
     }
 
+    /// Like [`Self::read_currency`], with a proof by the current keys.
+    pub async fn read_certified_currency(&self) -> Result<Option<CertifiedCurrency>, ClientError> {
+        self.read_currency().await?;
+        match self.0.cluster.get_certified_currency() {
+            Some(stored) if stored.has_retired_signers(&self.0.cluster.get_committee()) => {
+                Ok(self.certify_currency().await?.or(Some(stored)))
+            }
+            stored => Ok(stored),
+        }
+    }
+
     async fn certify_currency(&self) -> Result<Option<CertifiedCurrency>, ClientError> {
         let (mut poll, started_at) = (ReplicaPoll::new(self, QueryKind::Currency), Instant::now());
         let threshold = poll.get_threshold(Threshold::ExecutionResult);

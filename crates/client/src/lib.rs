@@ -129,6 +129,10 @@ pub enum ClientError {
     UnprovableBlock(Height),
     #[error("a replica's receipt at {0} is signed with retired keys, and is not in the ledger")]
     ForgedReceipt(EntryPosition),
+    #[error(
+        "the receipt at {0} is signed with retired keys, and too few members have its block to confirm it"
+    )]
+    UnconfirmedReceipt(EntryPosition),
     #[error("no replica served the rows of the statement: {0}")]
     InvalidStatement(#[from] wulan_types::StatementError),
     #[error("cannot read the remittances of the statement: {0}")]
@@ -144,6 +148,7 @@ impl ClientError {
             Self::Refused(Refusal::TooOld)
                 | Self::ArchivesUnavailable { .. }
                 | Self::UnprovableBlock(_)
+                | Self::UnconfirmedReceipt(_)
         )
     }
 

@@ -33,8 +33,15 @@ pub struct FetchedReceipts {
 impl FetchedReceipts {
     pub(crate) fn merge_results(&mut self, other: Self) {
         self.receipts.extend(other.receipts);
-        if other.error.is_some() && self.error.as_ref().is_none_or(is_too_old) {
-            self.error = other.error;
+        other.error.into_iter().for_each(|error| self.add_error(error));
+    }
+
+    /// Keeps the error that says least about the history, since callers skip what is pruned.
+    pub(crate) fn add_error(&mut self, error: ClientError) {
+        let rank_error =
+            |own: &ClientError| (!own.is_pruning(), own.is_transient(), !is_too_old(own));
+        if self.error.as_ref().is_none_or(|own| rank_error(own) < rank_error(&error)) {
+            self.error = Some(error);
         }
     }
 }
@@ -158,7 +165,7 @@ impl Client {
     }
 
     /// Fetches the receipts of this bank's debits and credits at `positions`, from whichever
-    /// replicas hold their requests.
+    /// replicas hold their requests. Each has passed [`Self::require_confirmation`].
     pub async fn fetch_receipts(
         &self,
         positions: impl IntoIterator<Item = EntryPosition>,
@@ -170,6 +177,16 @@ impl Client {
 
     /// Like [`Self::fetch_receipts`], but leaves the remittances as their payers signed them.
     pub async fn fetch_encrypted_receipts(
+        &self,
+        positions: impl IntoIterator<Item = EntryPosition>,
+    ) -> FetchedReceipts {
+        let mut fetched = self.fetch_unconfirmed_receipts(positions).await;
+        self.remove_unconfirmed_receipts(&mut fetched).await;
+        fetched
+    }
+
+    /// Retired keys can forge the results, so the caller confirms them or compares them with verified rows.
+    pub(crate) async fn fetch_unconfirmed_receipts(
         &self,
         positions: impl IntoIterator<Item = EntryPosition>,
     ) -> FetchedReceipts {
@@ -189,7 +206,7 @@ impl Client {
     }
 
     /// Like [`Self::fetch_receipts`], but omits only the receipts that no later call would get
-    /// either: those that the replicas have pruned, and those that this key may not read.
+    /// either: those that the replicas have pruned or cannot confirm, and those that this key may not read.
     pub async fn fetch_stored_receipts(
         &self,
         positions: Vec<EntryPosition>,
@@ -224,7 +241,12 @@ impl Client {
                 Some(error) => return Err(error),
             }
         }
-        Ok(receipts)
+        let mut fetched = FetchedReceipts { receipts, error: None };
+        self.remove_unconfirmed_receipts(&mut fetched).await;
+        match fetched.error {
+            None | Some(ClientError::UnconfirmedReceipt(_)) => Ok(fetched.receipts),
+            Some(error) => Err(error),
+        }
     }
 
     async fn fetch_chunk(&self, positions: Vec<EntryPosition>) -> FetchedReceipts {
@@ -294,10 +316,12 @@ impl Client {
     /// remittance. If no replica supplies them, `receipt` stays as it is: a proof of the outcome.
     pub async fn complete_receipt(&self, receipt: &mut Receipt) {
         let position = find_completing_position(receipt);
-        if let Some((_, complete)) = self.fetch_receipts(position).await.receipts.pop_first()
+        if let Some((_, mut complete)) =
+            self.fetch_unconfirmed_receipts(position).await.receipts.pop_first()
             && (complete.certificate.header == receipt.certificate.header
                 || self.require_confirmation(&complete).await.is_ok())
         {
+            self.decrypt_receipt(&mut complete);
             *receipt = complete;
         }
     }
@@ -309,9 +333,7 @@ impl Client {
             .filter_map(|receipt| Some((find_completing_position(receipt)?, receipt)))
             .collect();
         let positions: Vec<_> = repeats.iter().map(|(position, _)| *position).collect();
-        let fetched = Vec::from_iter(self.fetch_receipts(positions).await.receipts.into_values());
-        let confirmed = self.filter_confirmed_receipts(fetched).await;
-        let receipts = BTreeMap::from_iter(confirmed.iter().map(|own| (own.get_position(), own)));
+        let receipts = self.fetch_receipts(positions).await.receipts;
         for (position, receipt) in repeats {
             if let Some(first) = receipts.get(&position) {
                 receipt.clone_from(first);

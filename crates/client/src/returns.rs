@@ -10,13 +10,14 @@ use crate::{Client, ClientError, Cluster};
 
 impl Cluster {
     /// Verifies the receipt of `credit`, and creates its return for a request that carries `remittance`.
+    /// A `credit` that no call of a [`Client`] has returned first needs [`Client::require_confirmation`].
     pub fn create_return(
         &self,
         credit: &Receipt,
         order: ReturnOrder,
         remittance: &[u8],
     ) -> Result<Operation, OriginalError> {
-        if !self.verify_receipt(credit) {
+        if !self.verify_receipt_signatures(credit) {
             return Err(OriginalError::InvalidReceipt);
         }
         let credit_return = CreditReturn::new(&self.get_committee(), credit, order, remittance)?;
@@ -25,7 +26,7 @@ impl Cluster {
 }
 
 impl Client {
-    /// Signs a return of `credit`. An equal `order` settles once, however often it is signed.
+    /// Signs [`Cluster::create_return`] of `credit`. An equal `order` settles once, however often it is signed.
     pub fn sign_return(
         &self,
         credit: &Receipt,

@@ -43,8 +43,7 @@ impl Client {
             Ok::<_, ClientError>(())
         };
         self.stream_postings(&certificate, with_remittances, append_rows).await?;
-        self.read_currency().await?;
-        Ok(Statement { certificate, rows, currency: self.0.cluster.get_certified_currency() })
+        Ok(Statement { certificate, rows, currency: self.read_certified_currency().await? })
     }
 
     /// Collects equal signed summaries from f + 1 replicas.
@@ -245,7 +244,9 @@ impl Client {
     /// Reads the verified positions of `day`. It needs an admin key.
     pub async fn read_closed_day(&self, day: Day) -> Result<ClosedDay, ClientError> {
         match self.repeat_query(QueryKind::ClosedDay { day }).await? {
-            QueryAnswer::ClosedDay(closed_day) => Ok(*closed_day),
+            QueryAnswer::ClosedDay(closed_day) => {
+                self.require_confirmation(&closed_day.receipt).await.map(|()| *closed_day)
+            }
             _ => Err(ClientError::Timeout),
         }
     }

@@ -1,6 +1,8 @@
 //! Certified changes of keys, and what an attacker with f + 1 retired keys can forge.
 #![allow(clippy::unwrap_used)]
 
+#[path = "support/changes.rs"]
+mod changes;
 #[path = "support/servers.rs"]
 mod servers;
 mod support;
@@ -8,72 +10,11 @@ mod support;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, OnceLock};
 
-use support::{READ, create_receipt};
+use changes::*;
+use support::READ;
 use wulan_client::{ChangeFile, Client, ClientOptions, Cluster, Completion, Output, Terminal};
 use wulan_payment_file::{ClusterLedger, Ledger};
-use wulan_types::testing::TestCluster;
 use wulan_types::*;
-
-/// The height, the epoch and the ledger time of a header.
-type Coordinates = (Height, Epoch, Micros);
-
-/// Of the last blocks before members 0 and 1, who sign all test receipts, get new keys.
-const BOUNDARIES: [Coordinates; 2] = [(100, 10, 1_000 * SECOND), (200, 20, 2_000 * SECOND)];
-const CLOSED_DAY_COUNT: Day = 5;
-
-fn certify_header(keys: &TestCluster, header: BlockHeader) -> BlockCertificate {
-    let sign = |id| (id, keys.create_keyring(id).sign_value(header.clone()).signature);
-    BlockCertificate { signatures: vec![sign(0), sign(1)], header }
-}
-
-fn create_receipt_at(keys: &TestCluster, request: &Request, at: Coordinates) -> Box<Receipt> {
-    let ((height, epoch, ledger_time), mut receipt) = (at, create_receipt(keys, request));
-    let header = BlockHeader { height, epoch, ledger_time, ..receipt.certificate.header };
-    receipt.certificate = certify_header(keys, header);
-    receipt
-}
-
-fn sign_request(keys: &TestCluster, created_at: Micros) -> Request {
-    let signer = keys.create_signer("terminal", 0, 0);
-    Request::sign(&*signer, &keys.committee.cluster_id, created_at, READ, &[]).unwrap()
-}
-
-/// Returns the keys before, between and after the two changes, and the changes.
-fn create_changes() -> (Vec<TestCluster>, Vec<CertifiedChange>) {
-    create_changes_from(TestCluster::new(4))
-}
-
-fn create_changes_from(genesis_keys: TestCluster) -> (Vec<TestCluster>, Vec<CertifiedChange>) {
-    let (mut generations, mut changes) = (vec![genesis_keys], Vec::new());
-    for (bank, boundary) in (0..).zip(BOUNDARIES) {
-        let keys = generations.last().unwrap().clone();
-        let mut identity = keys.genesis.list_identities().remove(bank.into());
-        identity.signing_key = keys.create_signer("signing", bank, 1).get_public_key();
-        let members =
-            vec![MemberChange::Update { bank: BankId(bank), identity, lane_position: 50 }];
-        let (change, record_digest) = (
-            KeyChange { number: u32::from(bank) + 1, closed_day_count: CLOSED_DAY_COUNT, members },
-            Digest([1; 32]),
-        );
-        let header = BlockHeader {
-            decision_digest: Some(change.compute_decision_digest(&record_digest)),
-            ends_epoch: true,
-            ..create_receipt_at(&keys, &sign_request(&keys, 1), boundary).certificate.header
-        };
-        let committee = keys.committee.create_successor(&header, &change).into();
-        let certificate = certify_header(&keys, header);
-        changes.push(CertifiedChange { change, record_digest, certificate });
-        generations.push(TestCluster { committee, ..keys });
-    }
-    (generations, changes)
-}
-
-fn create_cluster(keys: &TestCluster, changes: &[CertifiedChange]) -> Arc<Cluster> {
-    let cluster =
-        Cluster::with_scheme(keys.genesis.clone(), keys.committee.scheme.clone()).unwrap();
-    cluster.add_key_changes(changes);
-    cluster
-}
 
 #[tokio::test]
 async fn retired_keys_cannot_forge_the_page_of_a_feed() {
@@ -118,8 +59,10 @@ fn retired_keys_certify_only_what_precedes_their_retirement() {
     ] {
         let keys = &generations[generation];
         let receipt = create_receipt_at(keys, &sign_request(keys, created_at), coordinates);
-        let results =
-            [cluster.verify_receipt(&receipt), receipt.verify_proof(&cluster.get_committee())];
+        let results = [
+            cluster.verify_receipt_signatures(&receipt),
+            receipt.verify_proof(&cluster.get_committee()),
+        ];
         assert_eq!(results, [expected; 2], "generation {generation} at {coordinates:?}");
     }
 }
@@ -173,7 +116,7 @@ fn cached_signatures_do_not_outlive_their_keys() {
     let receipt = create_receipt_at(keys, &sign_request(keys, 1), BOUNDARIES[1]);
     assert!(cluster.verify_receipt(&receipt));
     cluster.add_key_changes(&changes);
-    assert!(!cluster.verify_receipt(&receipt));
+    assert!(!cluster.verify_receipt_signatures(&receipt));
 }
 
 #[test]
@@ -319,9 +262,8 @@ async fn change_is_confirmed_by_a_weak_quorum_without_its_own_bank() {
     assert!(QUERY_COUNT.load(Ordering::Relaxed) >= 4);
 }
 
-/// Known issue. No block holds this request, but the retired keys sign a header that does.
+/// No block holds this request, but the retired keys sign a header that does.
 #[test]
-#[should_panic(expected = "the forged receipt verifies")]
 fn retired_keys_forge_no_receipt_from_before_their_retirement() {
     let (generations, changes) = create_changes();
     let (keys, (height, epoch, time)) = (&generations[0], BOUNDARIES[0]);
@@ -332,17 +274,37 @@ fn retired_keys_forge_no_receipt_from_before_their_retirement() {
     );
 }
 
-/// K24. No replica has computed this summary, but the retired keys sign it.
+/// No replica has computed this summary, but the retired keys sign it.
 #[test]
-#[should_panic(expected = "the forged statement verifies")]
 fn retired_keys_forge_no_statement_from_before_their_retirement() {
     let (generations, changes) = create_changes();
     let (keys, (height, ..)) = (&generations[0], BOUNDARIES[0]);
     let summary = StatementSummary::new(PageScope::Bank(BankId(0)), Period::Day(1), (0, height), 0);
     let sign = |id| (id, keys.create_keyring(id).sign_value(summary.clone()).signature);
     let certificate = StatementCertificate { signatures: vec![sign(0), sign(1)], summary };
-    let result = certificate.verify_signatures(&create_cluster(keys, &changes).get_committee());
+    let statement = Statement { certificate, rows: Vec::new(), currency: None };
+    assert!(statement.verify_proof(&keys.committee).is_ok());
+    let result = statement.verify_proof(&create_cluster(keys, &changes).get_committee());
     assert!(result.is_err(), "the forged statement verifies");
+}
+
+#[test]
+fn retired_keys_forge_no_currency_of_a_current_statement() {
+    let (generations, _) = create_changes();
+    let sign_with = |generation: usize, digest| {
+        let keyrings = [0, 1].map(|id| generations[generation].create_keyring(id));
+        Vec::from_iter(keyrings.map(|own| (own.own_id, own.signer.sign_digest(&digest))))
+    };
+    let (committee, value) = (&generations[2].committee, Currency::new("EUR", 2).unwrap());
+    let summary = StatementSummary::new(PageScope::Bank(BankId(0)), Period::Day(1), (0, 1), 0);
+    let signatures = sign_with(2, summary.compute_digest(&committee.cluster_id));
+    let certificate = StatementCertificate { summary, signatures };
+    for generation in [0, 2] {
+        let signatures = sign_with(generation, value.compute_digest(&committee.cluster_id));
+        let currency = Some(CertifiedCurrency { value, signatures });
+        let statement = Statement { certificate: certificate.clone(), rows: Vec::new(), currency };
+        assert_eq!(statement.verify_proof(committee).is_ok(), generation == 2);
+    }
 }
 
 #[test]

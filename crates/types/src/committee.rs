@@ -299,6 +299,19 @@ impl Committee {
             .is_some_and(|checks| self.scheme.verify_all(&checks))
     }
 
+    /// Returns whether f + 1 of `signatures` on `value` are valid for the current keys.
+    pub fn has_current_signatures(
+        &self,
+        value: &impl Signable,
+        signatures: &[(ReplicaId, Signature)],
+    ) -> bool {
+        let digest = value.compute_digest(&self.cluster_id);
+        let mut current = signatures.to_vec();
+        current.retain(|&signature| self.verify_set_strictly(digest, &[signature], 1));
+        let threshold = self.get_threshold(Threshold::ExecutionResult);
+        self.create_set_checks(digest, &current, threshold).is_some()
+    }
+
     /// Like [`Self::verify_set`], by [`SignatureScheme::verify_strictly`].
     pub fn verify_set_strictly(
         &self,

@@ -115,6 +115,12 @@ pub struct CertifiedCurrency {
 }
 
 impl CertifiedCurrency {
+    /// Returns whether a holder of retired keys could have made this valid proof up.
+    pub fn has_retired_signers(&self, committee: &Committee) -> bool {
+        committee.genesis_currency.is_none()
+            && !committee.has_current_signatures(&self.value, &self.signatures)
+    }
+
     /// Returns whether `value` is the ledger's currency. It never changes, so retired keys count.
     pub fn verify_proof(&self, committee: &Committee) -> bool {
         if let Some(expected) = committee.genesis_currency {

@@ -213,6 +213,11 @@ pub struct StatementCertificate {
 }
 
 impl StatementCertificate {
+    /// Returns whether a holder of retired keys could have made this valid certificate up.
+    pub fn has_retired_signers(&self, committee: &Committee) -> bool {
+        !committee.has_current_signatures(&self.summary, &self.signatures)
+    }
+
     /// Verifies that f + 1 distinct members signed the summary, with keys that outlasted its period.
     pub fn verify_signatures(&self, committee: &Committee) -> Result<(), StatementError> {
         let (digest, threshold) = (
@@ -236,7 +241,8 @@ pub struct Statement {
 }
 
 impl Statement {
-    /// Verifies the signatures, the currency, and that `rows` are exactly the signed ones.
+    /// Verifies the signatures, the currency, and that `rows` are exactly the signed ones. It fails with
+    /// [`StatementError::RetiredSigners`] only if all of that holds.
     pub fn verify_proof(&self, committee: &Committee) -> Result<(), StatementError> {
         self.certificate.verify_signatures(committee)?;
         if self.currency.as_ref().is_some_and(|currency| !currency.verify_proof(committee)) {
@@ -244,7 +250,10 @@ impl Statement {
         }
         let mut verifier = PostingVerifier::new(committee, &self.certificate.summary);
         self.rows.iter().try_for_each(|posting| verifier.add_posting(posting))?;
-        verifier.verify_totals()
+        verifier.verify_totals()?;
+        let has_retired_signers = self.certificate.has_retired_signers(committee)
+            || self.currency.as_ref().is_some_and(|own| own.has_retired_signers(committee));
+        if has_retired_signers { Err(StatementError::RetiredSigners) } else { Ok(()) }
     }
 }
 
@@ -261,6 +270,10 @@ pub enum StatementError {
     WrongRows,
     #[error("the currency is neither that of the genesis nor signed by this cluster's members")]
     InvalidCurrency,
+    #[error(
+        "too few of the statement's signers still have their keys, so a holder of retired keys could have made it up"
+    )]
+    RetiredSigners,
     #[error("the remittance at height {}, index {} is not that of the request", .0.height, .0.index)]
     WrongRemittance(EntryPosition),
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, bail};
 use clap::Args;
 use serde::Serialize;
 use wulan_client::{ClientError, Cluster};
-use wulan_types::{ClosedDay, Day, Height, QueryAnswer, QueryKind, Refusal};
+use wulan_types::{ClosedDay, Day, Height, QueryAnswer, Refusal};
 
 use crate::confirmation::ConfirmationArguments;
 use crate::files::{GenesisFile, write_json_file};
@@ -91,7 +91,8 @@ pub async fn run_net_positions(arguments: NetPositionsArguments, printer: Printe
     let NetPositionsArguments { height, day, output, terminal } = arguments;
     let terminal = terminal.create_terminal(None)?;
     let result = match day {
-        Some(day) => terminal.client.repeat_query(QueryKind::ClosedDay { day }).await,
+        Some(day) => (terminal.client.read_closed_day(day).await)
+            .map(|own| QueryAnswer::ClosedDay(own.into())),
         None => terminal.client.read_net_positions(height).await,
     };
     match result {
@@ -123,7 +124,7 @@ pub fn run_verify_positions(arguments: VerifyPositionsArguments, printer: Printe
         Ok(closed) => closed,
         Err(result) => return Ok(result.print_with_advice("", printer)),
     };
-    let message = if !cluster.verify_receipt(&closed.receipt) {
+    let message = if !cluster.verify_receipt_signatures(&closed.receipt) {
         "the receipt of the close is not valid in this cluster; `wulan members` fetches new keys"
     } else if !closed.verify_positions() {
         "the day or the positions are not those of the receipt"

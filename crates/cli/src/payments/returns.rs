@@ -1,17 +1,19 @@
 //! `return`: sends all or part of a credit back.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
 use wulan_client::{Client, ClientError};
-use wulan_types::{EntryPosition, Receipt, Reference, Refusal, ReturnOrder, ReturnReason};
+use wulan_types::{
+    EntryPosition, OriginalError, Receipt, Reference, Refusal, ReturnOrder, ReturnReason,
+};
 
 use crate::files::read_json_file;
 use crate::output::{Exit, Printer};
 use crate::parsers::parse_amount;
 use crate::payments::references::TermArguments;
-use crate::terminal::SubmissionArguments;
+use crate::terminal::{SubmissionArguments, Terminal};
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("credit").required(true)))]
@@ -22,6 +24,10 @@ pub struct ReturnArguments {
     /// The receipt of the credit; it needs no replica that still holds the block
     #[arg(long, value_name = "FILE", group = "credit")]
     original_receipt: Option<PathBuf>,
+    /// Accept an --original-receipt of retired keys that the members cannot confirm. Use it only
+    /// for a file that you stored before the key change
+    #[arg(long, conflicts_with = "original")]
+    allow_retired_keys: bool,
     /// A whole number of minor units [default: the credit's amount]
     #[arg(long, value_parser = parse_amount)]
     amount: Option<u64>,
@@ -52,16 +58,38 @@ async fn fetch_credit(client: &Client, position: EntryPosition) -> Result<Receip
     }
 }
 
+async fn read_credit(
+    terminal: &Terminal,
+    path: &Path,
+    allow_retired_keys: bool,
+) -> Result<Receipt> {
+    let credit = read_json_file(path, "a receipt")?;
+    // The receipt may be of a new key, or of one whose retirement is not known here.
+    _ = terminal.client.refresh_key_history().await;
+    ensure!(terminal.cluster.verify_receipt_signatures(&credit), OriginalError::InvalidReceipt);
+    match terminal.client.require_confirmation(&credit).await {
+        Err(ClientError::ForgedReceipt(position)) => {
+            bail!(
+                "--original-receipt is signed with retired keys, and the ledger has no such credit at {position}"
+            )
+        }
+        Err(error) if !allow_retired_keys => bail!(
+            "cannot confirm --original-receipt: {error}; --allow-retired-keys accepts a file that you stored before the key change"
+        ),
+        _ => Ok(credit),
+    }
+}
+
 pub async fn run_return(arguments: ReturnArguments, printer: Printer) -> Result<Exit> {
     let ReturnArguments { amount, reason, reference, remittance, submission, .. } = arguments;
     let terminal = submission.terminal.create_terminal(None)?;
     let credit = match arguments.original {
         Some(position) => fetch_credit(&terminal.client, position).await?,
-        None => read_json_file(&arguments.original_receipt.unwrap_or_default(), "a receipt")?,
+        None => {
+            let path = arguments.original_receipt.unwrap_or_default();
+            read_credit(&terminal, &path, arguments.allow_retired_keys).await?
+        }
     };
-    if !terminal.cluster.verify_receipt(&credit) {
-        _ = terminal.client.refresh_key_history().await;
-    }
     let (order, remittance) = (ReturnOrder { amount, reason, reference }, remittance.as_bytes());
     let operation = terminal
         .cluster

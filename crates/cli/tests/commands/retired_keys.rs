@@ -1,4 +1,4 @@
-//! `verify-receipt` for a receipt whose signer has replaced its keys.
+//! Receipts, statements and positions whose signer has replaced its keys.
 
 use std::fs;
 use std::path::Path;
@@ -6,26 +6,35 @@ use std::path::Path;
 use serde_json::Value;
 use wulan_types::*;
 
-use crate::harness::{Testnet, create_command, run_wulan, submit_proposal};
+use crate::harness::{Testnet, create_command, expect_error, run_wulan, submit_proposal};
 
-/// Writes `receipt` with the signatures of members 2 and 3.
-fn sign_receipt(path: &Path, name: &str, mut receipt: Receipt) {
+/// Returns the signatures of members 2 and 3, with the keys of the genesis.
+fn sign_value(path: &Path, value: &impl Signable) -> SignatureSet {
     let genesis = Genesis::parse_json(&fs::read_to_string(path.join("genesis.json")).unwrap());
-    let digest = receipt.certificate.header.compute_digest(&genesis.unwrap().compute_cluster_id());
-    let sign_header = |member| {
+    let digest = value.compute_digest(&genesis.unwrap().compute_cluster_id());
+    let sign_digest = |member| {
         let text = fs::read_to_string(path.join(format!("bank-{member}/replica.key"))).unwrap();
         let keys: Value = serde_json::from_str(&text).unwrap();
         let seed = hex::FromHex::from_hex(keys["signing_seed"].as_str().unwrap()).unwrap();
         (member, Ed25519.create_signer(&seed).sign_digest(&digest))
     };
-    receipt.certificate.signatures = [2, 3].map(sign_header).into();
+    [2, 3].map(sign_digest).into()
+}
+
+fn sign_receipt(path: &Path, name: &str, mut receipt: Receipt) {
+    receipt.certificate.signatures = sign_value(path, &receipt.certificate.header);
     fs::write(path.join(name), serde_json::to_vec(&receipt).unwrap()).unwrap();
+}
+
+fn sign_statement(path: &Path, name: &str, mut statement: Statement) {
+    statement.certificate.signatures = sign_value(path, &statement.certificate.summary);
+    fs::write(path.join(name), serde_json::to_vec(&statement).unwrap()).unwrap();
 }
 
 /// Returns the exit code, and whether the result has `has_retired_signers`.
 fn verify_offline(path: &Path, arguments: &str) -> (Option<i32>, bool) {
-    let mut command = create_command(path, &format!("verify-receipt {arguments}"));
-    let output = command.env_remove("WULAN_KEY").output().unwrap();
+    let mut command = create_command(path, arguments);
+    let output = command.env_remove("WULAN_KEY").env_remove("WULAN_HOME").output().unwrap();
     let result: Value = serde_json::from_slice(&output.stdout).unwrap();
     (output.status.code(), result["has_retired_signers"] == true)
 }
@@ -40,16 +49,72 @@ fn a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation() {
     sign_receipt(path, "real.json", receipt.clone());
     receipt.certificate.header.ledger_time -= 1;
     sign_receipt(path, "forged.json", receipt);
-    assert_eq!(verify_offline(path, "real.json"), (Some(0), false));
+    assert_eq!(verify_offline(path, "verify-receipt real.json"), (Some(0), false));
 
     submit_proposal(path, "replace-keys --bank 3 --new-replica-key new.key", 0..3, 0);
     run_wulan(path, "members", 0);
     run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 6", 0);
     for name in ["real.json", "forged.json"] {
-        assert_eq!(verify_offline(path, name), (Some(5), true), "{name}");
+        assert_eq!(
+            verify_offline(path, &format!("verify-receipt {name}")),
+            (Some(5), true),
+            "{name}"
+        );
     }
     run_wulan(path, "verify-receipt forged.json", 6);
     run_wulan(path, "verify-receipt real.json --save-block-proof proof.json", 0);
-    assert_eq!(verify_offline(path, "real.json --block-proof proof.json"), (Some(0), false));
-    assert_eq!(verify_offline(path, "forged.json --block-proof proof.json"), (Some(5), true));
+    assert_eq!(
+        verify_offline(path, "verify-receipt real.json --block-proof proof.json"),
+        (Some(0), false)
+    );
+    assert_eq!(
+        verify_offline(path, "verify-receipt forged.json --block-proof proof.json"),
+        (Some(5), true)
+    );
+
+    let command = "return --key bank-1/terminal.key --reason AC04 --reference R --original-receipt";
+    for option in ["", "--allow-retired-keys"] {
+        expect_error(path, &format!("{command} forged.json {option}"), "has no such credit");
+    }
+    run_wulan(path, &format!("{command} real.json"), 0);
+}
+
+#[test]
+fn a_statement_that_a_retired_key_could_have_forged_needs_a_confirmation() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let _testnet = Testnet::start_cluster(path);
+    run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 5", 0);
+    submit_proposal(path, "currency EUR:2", 0..3, 0);
+    submit_proposal(path, "close-day --day 1", 0..3, 0);
+    run_wulan(path, "statement 0-1 --day 1 --output exported.json", 0);
+    let text = fs::read_to_string(path.join("exported.json")).unwrap();
+    let mut statement: Statement = serde_json::from_str(&text).unwrap();
+    sign_statement(path, "real.json", statement.clone());
+    statement.certificate.summary.opening_balance += 1;
+    statement.certificate.summary.closing_balance += 1;
+    sign_statement(path, "forged.json", statement.clone());
+    // The cached proof of the currency gets the signer that is about to be retired.
+    let mut currency = statement.currency.unwrap();
+    currency.signatures = sign_value(path, &currency.value);
+    let currency_path = path.join("genesis.currency.json");
+    assert!(currency_path.exists());
+    fs::write(&currency_path, serde_json::to_vec(&currency).unwrap()).unwrap();
+    assert_eq!(verify_offline(path, "verify-statement forged.json"), (Some(0), false));
+
+    submit_proposal(path, "replace-keys --bank 3 --new-replica-key new.key", 0..3, 0);
+    run_wulan(path, "members", 0);
+    for (name, expected_code) in [("real.json", 0), ("forged.json", 6)] {
+        let command = format!("verify-statement {name}");
+        assert_eq!(verify_offline(path, &command), (Some(5), true), "{name}");
+        for option in ["--key bank-0/terminal.key", "--home bank-0"] {
+            let result = verify_offline(path, &format!("{command} {option}"));
+            assert_eq!(result, (Some(expected_code), false), "{name} {option}");
+        }
+    }
+    let command = "verify-statement real.json --allow-retired-keys";
+    assert_eq!(verify_offline(path, command), (Some(0), false));
+    run_wulan(path, "statement 0-1 --day 1 --output new.json", 0);
+    fs::remove_file(currency_path).unwrap();
+    assert_eq!(verify_offline(path, "verify-statement new.json"), (Some(0), false));
 }

@@ -226,7 +226,16 @@ impl Client {
         replica: Option<ReplicaId>,
         may_reencrypt: bool,
     ) -> Resolution {
-        let submit = |request| self.start_request(request, replica, Duration::MAX);
+        let submit = |request| async move {
+            match self.start_request(request, replica, Duration::MAX).await {
+                Resolution::Saved(receipt)
+                    if self.require_confirmation(&receipt).await.is_err() =>
+                {
+                    Resolution::Unknown
+                }
+                resolution => resolution,
+            }
+        };
         let remittance = request.get_remittance();
         if !request.operation.needs_encryption(remittance) {
             return submit(request.clone()).await;

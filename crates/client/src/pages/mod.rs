@@ -208,7 +208,12 @@ impl Client {
     pub async fn prove_page(&self, page: &mut Page) -> Result<Vec<Receipt>, ClientError> {
         let indexes = Vec::from_iter(0..page.rows.len());
         let (receipts, _) = self.fetch_page_receipts(page, &indexes, true).await?;
-        let mut receipts = Vec::from_iter(receipts.into_iter().flatten());
+        let fetched =
+            self.filter_confirmed_receipts(receipts.into_iter().flatten().collect()).await;
+        if let Some(error) = fetched.error {
+            return Err(error);
+        }
+        let mut receipts = Vec::from_iter(fetched.receipts.into_values());
         receipts.iter_mut().for_each(|receipt| self.decrypt_receipt(receipt));
         Ok(receipts)
     }
@@ -223,7 +228,8 @@ impl Client {
         needs_receipts: bool,
     ) -> Result<(Vec<Option<Receipt>>, Vec<EntryPosition>), ClientError> {
         let rows = Vec::from_iter(indexes.iter().map(|&index| &page.rows[index]));
-        let mut fetched = self.fetch_encrypted_receipts(rows.iter().map(|row| row.position)).await;
+        let mut fetched =
+            self.fetch_unconfirmed_receipts(rows.iter().map(|row| row.position)).await;
         let is_resolution = |row: &StatementRow| row.entry.operation.get_resolution().is_some();
         if fetched.error.as_ref().is_some_and(is_too_old) {
             let missing = rows.iter().filter(|row| !fetched.receipts.contains_key(&row.position));
@@ -263,7 +269,7 @@ impl Client {
     async fn fetch_by_block(&self, positions: &[EntryPosition]) -> FetchedReceipts {
         let blocks = positions.chunk_by(|left, right| left.height == right.height);
         let mut results = futures_util::stream::iter(Vec::from_iter(blocks.map(<[_]>::to_vec)))
-            .map(|block| self.fetch_encrypted_receipts(block))
+            .map(|block| self.fetch_unconfirmed_receipts(block))
             .buffered(RECEIPT_CONCURRENCY);
         let mut fetched = FetchedReceipts::default();
         while fetched.error.as_ref().is_none_or(is_too_old)

@@ -126,7 +126,7 @@ impl Client {
         let default_limit = Duration::from_micros(MAX_ACCEPTANCE_TIMEOUT) + DEADLINE_MARGIN;
         let limit = self.0.options.timeout.unwrap_or(default_limit);
         match timeout(limit, self.watch_reservation(reservation)).await {
-            Ok(Ok(result)) => result.map_err(ClientError::Refused),
+            Ok(Ok(result)) => result.map_err(ClientError::from),
             _ => Err(ClientError::Timeout),
         }
     }

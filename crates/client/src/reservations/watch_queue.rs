@@ -6,7 +6,25 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 use wulan_types::{EntryPosition, Receipt, Refusal, ReplicaId};
 
-pub(crate) type Waiter = oneshot::Sender<Result<Receipt, Refusal>>;
+use crate::ClientError;
+
+/// The errors that end a wait. Each waiter gets a copy.
+#[derive(Clone, Copy)]
+pub(crate) enum WatchError {
+    Refused(Refusal),
+    Unconfirmed(EntryPosition),
+}
+
+impl From<WatchError> for ClientError {
+    fn from(error: WatchError) -> Self {
+        match error {
+            WatchError::Refused(reason) => Self::Refused(reason),
+            WatchError::Unconfirmed(position) => Self::UnconfirmedReceipt(position),
+        }
+    }
+}
+
+pub(crate) type Waiter = oneshot::Sender<Result<Receipt, WatchError>>;
 
 pub(crate) type Waiters = BTreeMap<EntryPosition, Vec<Waiter>>;
 

@@ -9,10 +9,10 @@ use futures_util::StreamExt;
 use futures_util::stream::FuturesUnordered;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use wulan_types::{EntryPosition, MAX_PAGE_ROWS, QueryKind, Receipt, Refusal, ReplicaId};
+use wulan_types::{EntryPosition, MAX_PAGE_ROWS, QueryKind, Receipt, ReplicaId};
 
 use super::list_resolutions;
-use super::watch_queue::{Waiter, Waiters};
+use super::watch_queue::{Waiter, Waiters, WatchError};
 use crate::agreement::STRAGGLER_TIMEOUT;
 use crate::{Client, ClientError};
 
@@ -40,7 +40,7 @@ impl Client {
     pub(super) fn watch_reservation(
         &self,
         reservation: EntryPosition,
-    ) -> oneshot::Receiver<Result<Receipt, Refusal>> {
+    ) -> oneshot::Receiver<Result<Receipt, WatchError>> {
         let (sender, receiver) = oneshot::channel();
         let waiters = &mut self.0.state.lock().watch_queue.waiters;
         if waiters.is_empty() {
@@ -110,7 +110,10 @@ impl Client {
                 Ok(Ok(answer)) => {
                     round.has_answer = true;
                     let receipts = Vec::from_iter(list_resolutions(answer));
-                    for receipt in self.filter_confirmed_receipts(receipts).await {
+                    let confirmed = self.filter_confirmed_receipts(receipts).await;
+                    round.has_final_refusal |=
+                        matches!(confirmed.error, Some(ClientError::UnconfirmedReceipt(_)));
+                    for receipt in confirmed.receipts.into_values() {
                         let resolution = receipt.proof.entry.operation.get_resolution();
                         let senders = resolution.and_then(|own| waiters.remove(&own.reservation));
                         let senders = senders.unwrap_or_default();
@@ -143,7 +146,12 @@ impl Client {
         }
         let result = match self.find_resolution(middle).await {
             Ok(Some(receipt)) => Ok(receipt),
-            Err(ClientError::Refused(reason)) if !reason.is_transient() => Err(reason),
+            Err(ClientError::Refused(reason)) if !reason.is_transient() => {
+                Err(WatchError::Refused(reason))
+            }
+            Err(ClientError::UnconfirmedReceipt(position)) => {
+                Err(WatchError::Unconfirmed(position))
+            }
             _ => return,
         };
         waiters.remove(&middle).into_iter().flatten().for_each(|own| _ = own.send(result.clone()));

@@ -55,7 +55,7 @@ impl Terminal {
         let min_height = self.key_tracker.min_heights.get(&(id.created_at, id.nonce));
         let is_too_low = min_height.is_some_and(|&min_height| height < min_height)
             && id.terminal == self.signer.get_verifying_key();
-        !is_too_low && self.cluster.verify_receipt(receipt)
+        !is_too_low && self.cluster.verify_receipt_signatures(receipt)
     }
 
     /// Lets `replica` justify an answer that is invalid after the first `known_count` changes.

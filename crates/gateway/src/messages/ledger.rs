@@ -130,14 +130,7 @@ impl MessageLedger {
         &self,
         position: EntryPosition,
     ) -> Result<Option<Receipt>, ClientError> {
-        let receipt = self.0.queues.receipts.submit_input(position).await??;
-        let ledger = self.select_ledger();
-        if let Some(receipt) =
-            receipt.as_ref().filter(|own| ledger.cluster.has_retired_signers(own))
-        {
-            self.run_search(ledger.require_confirmation(receipt)).await?;
-        }
-        Ok(receipt)
+        self.0.queues.receipts.submit_input(position).await?
     }
 
     /// Returns the receipt that has ended the reservation, by this answer or otherwise.

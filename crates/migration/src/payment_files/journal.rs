@@ -89,7 +89,11 @@ fn parse_record(line: &[u8]) -> Option<Record> {
 /// Waits until `request` has expired, and returns its result.
 async fn look_up_request(client: &Client, request: &Request) -> Result<FinalResult, ClientError> {
     tokio::time::sleep(client.get_remaining_validity(request)).await;
-    Ok(match client.repeat_query(QueryKind::Lookup { id: request.id }).await? {
+    let answer = client.repeat_query(QueryKind::Lookup { id: request.id }).await?;
+    if let QueryAnswer::Receipt(receipt) = &answer {
+        client.require_confirmation(receipt).await?;
+    }
+    Ok(match answer {
         QueryAnswer::Receipt(receipt) if receipt.is_result_of(request) => {
             match receipt.proof.entry.outcome {
                 Outcome::Rejected(reason) => FinalResult::Rejected(reason, receipt.get_position()),

@@ -131,19 +131,17 @@ pub struct ClusterLedger {
 }
 
 impl ClusterLedger {
-    /// Like [`Client::require_confirmation`], but never fails with a refusal, which callers report as final.
-    pub async fn require_confirmation(&self, receipt: &Receipt) -> Result<(), ClientError> {
-        match self.client.require_confirmation(receipt).await {
-            Err(ClientError::Refused(_)) => Err(ClientError::Timeout),
-            result => result,
-        }
-    }
-
+    /// An entry that too few members can confirm counts as pruned.
     async fn fetch_entry(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
         match self.client.repeat_query(QueryKind::PaymentReceipt { position }).await {
             Ok(QueryAnswer::Receipt(receipt)) => {
-                self.require_confirmation(&receipt).await?;
-                Ok(Some(receipt.proof.entry))
+                match self.client.require_confirmation(&receipt).await {
+                    Ok(()) => Ok(Some(receipt.proof.entry)),
+                    Err(ClientError::UnconfirmedReceipt(_)) => Ok(None),
+                    // Callers report a refusal as final.
+                    Err(ClientError::Refused(_)) => Err(ClientError::Timeout),
+                    Err(error) => Err(error),
+                }
             }
             Ok(_) | Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
             Err(error) if error.is_pruning() => Ok(None),

@@ -62,7 +62,7 @@ struct Export<'a> {
 
 impl Export<'_> {
     async fn fetch_certificate(&self, arguments_digest: Digest) -> Result<ExportState> {
-        let Terminal { client, cluster, .. } = self.terminal;
+        let client = &self.terminal.client;
         let mut certification = std::pin::pin!(client.certify_statement(self.scope, self.period));
         let started_at = Instant::now();
         let certificate = loop {
@@ -74,8 +74,7 @@ impl Export<'_> {
             self.printer
                 .print_note(&format!("Waiting for the replicas' summaries, for {duration_s} s."));
         };
-        client.read_currency().await?;
-        let (currency, turnover) = (cluster.get_certified_currency(), Turnover::default());
+        let (currency, turnover) = (client.read_certified_currency().await?, Turnover::default());
         Ok(ExportState { arguments_digest, certificate, currency, turnover, progress: None })
     }
 

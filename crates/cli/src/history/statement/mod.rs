@@ -21,6 +21,7 @@ use self::check::StatementCheck;
 pub use self::export::export_statement;
 use self::file::{StatementWriter, read_statement_file};
 use self::replay::{HistoryArguments, InvalidHistory};
+use crate::confirmation::{RetiredKeyArguments, needs_currency_check};
 use crate::files::GenesisFile;
 use crate::output::{Exit, Printer, format_time, parse_time};
 use crate::receipts::{RequestResult, Status};
@@ -84,6 +85,8 @@ pub struct VerifyArguments {
     genesis: GenesisFile,
     #[command(flatten)]
     history: HistoryArguments,
+    #[command(flatten)]
+    retired_keys: RetiredKeyArguments,
 }
 
 pub fn parse_scope(text: &str) -> Result<PageScope> {
@@ -142,7 +145,7 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
 }
 
 pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> {
-    let VerifyArguments { path, genesis, history } = arguments;
+    let VerifyArguments { path, genesis, history, retired_keys } = arguments;
     let cluster = genesis.open_cluster()?;
     let replay = history.open_replay(&cluster)?;
     let file =
@@ -163,8 +166,15 @@ pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> 
         Ok(check) => check,
         Err(error) => return Ok(print_invalid(&error, printer)),
     };
+    if replay.is_none()
+        && let Some(result) =
+            retired_keys.find_statement_doubt(&cluster, &certificate, currency.as_ref())?
+    {
+        return Ok(result.print_with_advice("", printer));
+    }
     let summary = &certificate.summary;
-    let unsigned_currency = currency.as_ref().filter(|own| own.signatures.is_empty());
+    let unsigned_currency = (currency.as_ref())
+        .filter(|own| own.signatures.is_empty() || needs_currency_check(&cluster, own));
     let currency = currency.as_ref().map(|currency| currency.value).or(cluster.get_currency());
     let Some(mut replay) = replay else {
         return Ok(turnover.print_report(
