@@ -27,12 +27,32 @@ A `TxId` can no longer be reused on its day. A record stores no acceptance time,
 A model that tested the fix showed that a payment which executes just after midnight therefore binds its `TxId` for the next day too, where another payment gets `AM05`.
 We kept that: the alternative pays the first minutes' payments of each day twice.
 
+## The search before a standard payment
+
+A status query for a standard ISO 20022 payment searches the history for the times whose instant records were dropped early, and answers `needs_renewal` if it finds a verdict.
+The terminal then imports that verdict with the payment's date, and sends the payment, which the ledger answers from the imported record.
+
+| Rejected | Why |
+|---|---|
+| The existing lookup of a reference before each payment | It reads 50 KB of every retained segment, for ever by default, and also in a bank that has dropped nothing. |
+| Returning the history's result without an import | `AM05` would not be final, since the message would pay once that block is pruned. |
+| A new query | A replica of 0.5.0 cannot decode it. |
+| All 8 days for a UETR | Searches would begin at 46 instant payments a second, and read four times as much or more. With the day before, they begin at 187. |
+| Searching under version 5 | Every bank would search during a rolling upgrade. |
+
+**Cost.** A gateway makes one batched status query before each standard payment, so it needs f + 1 answers before it sends one.
+With four debug replicas on a loaded machine, one payment took 25 ms instead of 15 ms of a release build, and a message of 10,000 took 2.1 to 2.4 s instead of 1.5 to 2.2 s, or 3.8 to 4.1 s with searches of one segment.
+At 60,000 instant payments a second with the default capacities, a search would cover up to 43 hours, which are thousands of segments. We did not measure that, and expect standard messages to stay `PDNG` until the capacity is raised.
+A repeat with a later date takes one more request.
+
 ## What remains
 
 - Before the activation, nothing is retained.
-- Above the standard table's rate, records last less than the lifetime: 4.6 hours at 60,000 a second. A repeat after that still pays.
-  A search of the history before each standard payment would close that for the fallback, at up to 46 searches a second for each bank. It is not built. No search can precede each instant payment.
+- Above the standard table's rate, records last less than the lifetime: 4.6 hours at 60,000 a second. After that, a repeat still pays if it is an instant payment, is no ISO 20022 transaction,
+  is dated two or more days after the first payment, or comes from a terminal of 0.5.0. So does one whose first payment is pruned.
+- No fix without memory exists for an instant repeat: it differs from 60,000 new payments a second only by a reference among 41,000,000,000, so each payment needs a filter of them all or a search.
 
 ## Tests
 
-`crates/ledger/tests/ledger/retention.rs`, `retained_records_do_not_depend_on_what_is_in_memory` and the property test. `a_payment_settles_once_although_the_standard_capacity_is_exceeded` is expected to fail.
+`crates/ledger/tests/ledger/retention.rs`, `retained_records_do_not_depend_on_what_is_in_memory` and the property test. `python/tests/test_dropped_records.py` has the search.
+Its `test_an_instant_repeat_gets_the_first_settlement` and `a_payment_settles_once_although_the_standard_capacity_is_exceeded` are expected to fail.

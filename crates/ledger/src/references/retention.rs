@@ -1,9 +1,10 @@
 //! Keeps expired instant records, so that a payment that returns with a later date, or as a standard
 //! one, still finds its verdict. Such a *retained* record counts towards no capacity.
 
+use std::ops::Range;
 use std::sync::Arc;
 
-use wulan_types::{BankId, DAY, Lifetime, Micros, PaymentDate, SECOND};
+use wulan_types::{BankId, ContentRule, DAY, Lifetime, Micros, PaymentDate, SECOND};
 
 use super::claim::Claim;
 use super::record::{ReferenceRecord, Verdict};
@@ -66,6 +67,27 @@ impl State {
             None => policy.find_day(self.totals.ledger_time),
         };
         policy.get_time_zone(day).get_day_start(day)
+    }
+
+    /// Returns the times of the instant records that would bind the standard ISO 20022 transaction of
+    /// `claim`, but were dropped early. A search reads every segment of those times, so for a UUID they
+    /// begin only a day before its date.
+    pub(super) fn find_dropped_times(&self, bank: BankId, claim: &Claim) -> Option<Range<Micros>> {
+        let (Claim::Payment(payment), Some(PaymentDate::Day(day))) = (claim, claim.get_date())
+        else {
+            return None;
+        };
+        if !self.rules.retains_instant_records
+            || payment.credit.is_some()
+            || payment.get_content_rule().get_base_rule() != ContentRule::ISO_TRANSACTION
+        {
+            return None;
+        }
+        let [standard, instant] = Lifetime::ALL.map(|lifetime| TableId { bank, lifetime });
+        let day_start = self.totals.reference_policy.get_time_zone(day).get_day_start(day);
+        let start = (day_start.saturating_sub(DAY).max(self.compute_binding_time(claim)))
+            .max(self.get_horizon(standard).saturating_sub(MAX_DAY_LENGTH));
+        Some(start..self.get_retention_horizon(instant)).filter(|times| !times.is_empty())
     }
 }
 

@@ -1,6 +1,6 @@
 //! Reads of the records for queries and for the replica's status.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use wulan_types::{
     Access, BankId, Lifetime, Micros, PaymentDate, PaymentStatus, ReferenceRules, ReferenceUsage,
@@ -26,6 +26,8 @@ pub enum RecordStatus {
 /// One subject as of one ledger state. It completes without the ledger.
 pub struct StatusLookup {
     pub subject: StatusSubject,
+    /// If the subject is unused, an instant payment's verdict of these times may still bind it.
+    pub dropped_times: Option<Range<Micros>>,
     access: Access,
     digests: ClaimDigests,
     lookup: ClaimLookup,
@@ -119,6 +121,7 @@ impl Ledger {
                 })
             });
         Some(StatusLookup {
+            dropped_times: state.find_dropped_times(access.bank, &claim),
             subject,
             access,
             digests,

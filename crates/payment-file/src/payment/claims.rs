@@ -52,7 +52,7 @@ pub enum Claim {
     OtherContent,
 }
 
-fn convert_error(error: ClientError) -> Answer {
+pub(super) fn convert_error(error: ClientError) -> Answer {
     if let ClientError::Refused(reason) = error { Answer::Refused(reason) } else { Answer::Unknown }
 }
 

@@ -38,7 +38,7 @@ pub(super) async fn is_comparable(
     entry: &Entry,
     row: &Row,
 ) -> Result<bool, ClientError> {
-    let request = ledger.sign_request(row.create_operation(), String::new()).await?;
+    let request = ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
     let [own_rule, first_rule] =
         [&request.operation, &entry.operation].map(|own| own.get_content_tag().map(|tag| tag.rule));
     Ok(own_rule == first_rule)
@@ -91,14 +91,18 @@ async fn find_latest_result(
     min_height: Height,
 ) -> Result<Option<RowResult>, ClientError> {
     let status = read_reference_status(ledger, row, min_height).await?;
-    let is_same = |(entry, _): &(Entry, _)| {
-        has_row_content(ledger, entry, row)
-            && (!has_expired || entry.operation.get_terms().date == row.terms.date)
-    };
-    let Some(first) = fetch_first_entry(ledger, status).await?.filter(is_same) else {
+    let Some(first @ (entry, _)) = &fetch_first_entry(ledger, status).await? else {
         return Ok(None);
     };
-    Ok(Some(wait_for_result(ledger, first).await))
+    if has_row_content(ledger, entry, row) {
+        let is_same = !has_expired || entry.operation.get_terms().date == row.terms.date;
+        return Ok(if is_same { Some(wait_for_result(ledger, first.clone()).await) } else { None });
+    }
+    // The record of an imported settlement has no content, but its entry does.
+    let is_conflict = !has_expired
+        && matches!(status, PaymentStatus::Settled(_))
+        && is_comparable(ledger, entry, row).await?;
+    Ok(is_conflict.then(|| RowResult::from_rejection(Rejection::ReferenceConflict)))
 }
 
 /// Returns the result of the transaction of `row`, whose subject has `status`. A conflict needs a

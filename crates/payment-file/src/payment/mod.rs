@@ -4,6 +4,7 @@ mod added_rows;
 mod claims;
 mod conflicts;
 mod declaration;
+mod dropped_records;
 mod ledger;
 mod list_dates;
 mod new_transactions;

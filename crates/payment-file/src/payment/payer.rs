@@ -14,6 +14,7 @@ use wulan_types::{Height, Refusal, Rejection};
 
 use super::claims::select_reference;
 use super::conflicts::{resolve_conflicts, take_conflicts};
+use super::dropped_records::restore_record;
 use super::request_window::RequestWindow;
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::PaymentList;
@@ -210,7 +211,14 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let reservation_sender = self.reservation_sender.clone();
         let payment = async move {
-            let row = match select_reference(&ledger, row).await {
+            let prepare_row = async {
+                // Any other row was unused when the plan was read.
+                if previous_status == RowStatus::Unknown {
+                    Box::pin(restore_record(&ledger, &row)).await?;
+                }
+                select_reference(&ledger, row).await
+            };
+            let row = match prepare_row.await {
                 Ok(row) => row,
                 Err(answer) => return Ok((Instant::now()..Instant::now(), answer)),
             };

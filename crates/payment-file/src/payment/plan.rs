@@ -17,7 +17,7 @@ use super::list_dates::{find_reused_id, has_own_verdict, record_refusal};
 use super::new_transactions::check_new_transactions;
 use super::payer::{Payer, Progress, StopReason};
 use super::unpaid_rows::list_unpaid_rows;
-use super::{Ledger, OfferedRow, RowResult, RowStatus};
+use super::{Ledger, OfferedRow, RowResult, RowStatus, find_recorded_result};
 use crate::RunError;
 use crate::list::{CsvIdentity, PaymentList, Row, Source};
 
@@ -180,7 +180,14 @@ impl Plan {
         let indexes = Vec::from_iter((0..results.len()).filter(|&index| results[index] == renewal));
         let rows = Vec::from_iter(indexes.iter().map(|&index| &list.rows[index]));
         for (&index, status) in indexes.iter().zip(preview_statuses(ledger, &rows).await?) {
-            results[index] = RowResult::from_status(status);
+            results[index] = match (status, &list.source) {
+                // Only the history has the verdict of a dropped record.
+                (PaymentStatus::Unused, Source::Message(_)) => {
+                    let rows = &list.rows[index..=index];
+                    find_recorded_result(ledger, rows, 0).await?.unwrap_or(renewal)
+                }
+                _ => RowResult::from_status(status),
+            };
         }
         let mut conflict_indexes = take_conflicts(list, &mut results, indexes);
         // A real run looks for these under their other references when it sends them.

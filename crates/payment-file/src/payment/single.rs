@@ -1,4 +1,4 @@
-//! Pays one transaction of a message, without first asking for its status.
+//! Pays one transaction of a message. An instant one is sent without first asking for its status.
 
 use wulan_client::ClientError;
 use wulan_types::{Height, PaymentStatus, Rejection};
@@ -8,6 +8,7 @@ use super::conflicts::{
     create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
+use super::dropped_records::restore_record;
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
@@ -20,8 +21,11 @@ async fn submit_row(ledger: &impl Ledger, row: &Row) -> Result<Answer, ClientErr
 pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
     for _ in 0..MAX_ROUNDS {
         let answer = match row.derivation {
-            None => submit_row(ledger, row).await?,
-            // Boxed, so that the futures of all other payments stay small.
+            // Boxed, so that the future of a payment stays small.
+            None => match Box::pin(restore_record(ledger, row)).await {
+                Ok(()) => submit_row(ledger, row).await?,
+                Err(answer) => answer,
+            },
             Some(_) => match Box::pin(select_reference(ledger, row.clone())).await {
                 Ok(row) => submit_row(ledger, &row).await?,
                 Err(answer) => answer,

@@ -1,14 +1,14 @@
 //! The results that the records no longer hold, from the reference index of the retained history.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use wulan_ledger::RecordStatus;
 use wulan_storage::history::{HistoryReader, IndexKey};
 use wulan_types::{
     Access, BankId, Block, DAY, Entry, EntryPosition, Height, MILLISECOND, Micros, Operation,
-    Outcome, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal, Rejection,
-    StatementRow, StatusSubject,
+    Outcome, PaymentDate, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal,
+    Rejection, StatementRow, StatusSubject,
 };
 
 use super::block_scan::{BlockScan, ScanStep};
@@ -285,6 +285,36 @@ impl<'a> HistorySearch<'a> {
         let late_status =
             PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None };
         Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
+    }
+
+    /// Returns `NeedsRenewal` if an instant payment of `times` has a verdict under `reference`.
+    pub(in crate::queries) fn find_dropped_record(
+        &mut self,
+        reference: &Reference,
+        times: &Range<Micros>,
+        progress: &mut SearchProgress,
+    ) -> Result<PaymentStatus, ReadFailure> {
+        let scan = match &mut progress.scan {
+            Some(scan) => scan,
+            scan @ None => {
+                let key = IndexKey::Reference(self.access.bank, reference.clone());
+                // If missing blocks precede the end, the scan must reach the first one and fail.
+                let last_height = self.find_first_height(times.end)?.min(self.certified_height);
+                let heights = self.find_first_height(times.start)?..last_height + 1;
+                scan.insert(BlockScan::new(key, heights, false))
+            }
+        };
+        let is_instant_verdict = |StatementRow { entry, ledger_time, .. }: &StatementRow| {
+            matches!(entry.operation.get_terms().date, Some(PaymentDate::AcceptedAt(_)))
+                && times.contains(ledger_time)
+                && entry.is_verdict()
+        };
+        let mut is_found = false;
+        while !is_found && let Some(height) = self.find_next_height(scan)? {
+            is_found = self.list_rows(reference, height)?.iter().any(is_instant_verdict);
+        }
+        progress.scan = None;
+        Ok(if is_found { PaymentStatus::NeedsRenewal } else { PaymentStatus::Unused })
     }
 
     /// Finds the latest credit or reservation that `payer_bank` has paid to the key's accounts.

@@ -70,8 +70,12 @@ impl StatusQuery {
         status: &RecordStatus,
     ) -> Option<PaymentStatus> {
         let RecordStatus::Known(status) = *status else { return None };
-        let needs_history = matches!(lookup.subject, StatusSubject::Reference(_))
-            && (lacks_verdict(status) || !self.access.permissions.has_all_accounts());
+        let needs_history = match lookup.subject {
+            StatusSubject::Reference(_) => {
+                lacks_verdict(status) || !self.access.permissions.has_all_accounts()
+            }
+            _ => status == PaymentStatus::Unused && lookup.dropped_times.is_some(),
+        };
         (!needs_history || self.is_uncertified(status)).then_some(status)
     }
 
@@ -113,8 +117,15 @@ impl StatusQuery {
                 None if self.search_count == MAX_SEARCH_COUNT => break,
                 None => {
                     let search = search.as_mut().map_err(|reason| *reason)?;
-                    let status =
-                        search.find_status(&lookup.subject, record.clone(), &mut self.progress)?;
+                    let progress = &mut self.progress;
+                    let status = match (&lookup.subject, record, &lookup.dropped_times) {
+                        (
+                            StatusSubject::Payment { transfer, .. },
+                            RecordStatus::Known(PaymentStatus::Unused),
+                            Some(times),
+                        ) => search.find_dropped_record(&transfer.reference, times, progress)?,
+                        _ => search.find_status(&lookup.subject, record.clone(), progress)?,
+                    };
                     self.search_count += 1;
                     status
                 }
