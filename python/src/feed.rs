@@ -13,8 +13,9 @@ use crate::runtime::{ProcessOwned, ProcessRuntime};
 use crate::values::Receipt;
 
 /// The rows, `next`, `is_complete` and the events.
-pub type RawPage =
-    (Vec<(RawRow, Option<Receipt>, Option<ReturnLink>, bool)>, (u64, u32), bool, Vec<RawEvent>);
+pub type RawPage = (Vec<RawPageRow>, (u64, u32), bool, Vec<RawEvent>);
+/// The fields of `wulan.Row`.
+type RawPageRow = (RawRow, Option<Receipt>, Option<ReturnLink>, bool, bool);
 
 pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedContents {
     match (with_receipts, with_remittances) {
@@ -25,13 +26,14 @@ pub fn select_contents((with_receipts, with_remittances): (bool, bool)) -> FeedC
 }
 
 pub fn convert_page(verified: VerifiedPage) -> RawPage {
-    let VerifiedPage { page, remittances, receipts, .. } = verified;
+    let VerifiedPage { page, remittances, receipts, invalid_envelope_positions, .. } = verified;
     let (mut receipts, mut remittances) = (receipts.into_iter(), remittances.into_iter());
     let (mut rows, mut events) = (Vec::new(), Vec::new());
     for row in &page.rows {
         let (receipt, remittance) = (receipts.next(), remittances.next().flatten());
+        let has_invalid_envelope = invalid_envelope_positions.binary_search(&row.position).is_ok();
         let Some(posting) = Posting::from_row(row) else {
-            events.push(convert_event(row, remittance));
+            events.push(convert_event(row, remittance, has_invalid_envelope));
             continue;
         };
         let (posting, receipt) =
@@ -41,6 +43,7 @@ pub fn convert_page(verified: VerifiedPage) -> RawPage {
             receipt,
             convert_link(&posting),
             is_unreadable(&posting),
+            has_invalid_envelope,
         ));
     }
     (rows, (page.next.height, page.next.index), page.is_complete, events)

@@ -1,19 +1,14 @@
 """Open bugs. Each test is expected to fail at its last assertion, and at no other."""
 
-import dataclasses
 import http.client
 import json
-import shutil
 
 import pytest
-from hub import Hub, read_final_statuses, run_gateway, run_hub_cluster
+from hub import Hub, read_final_statuses, run_hub_cluster
 from iso_messages import format_pacs_008
 from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
-from test_encryption_keys import replace_keys, wait_for_directories
 from test_http_api import Api
 from test_originals import ENQUIRY, format_about, format_ids, format_return, format_returns
-
-import wulan
 
 INSTANT_LIFETIME_S = 5
 
@@ -74,53 +69,6 @@ def test_a_changed_attribute_is_a_conflict(hubs):
     statuses = deliver_payment("Bob")
     assert statuses != ["ACSC"], "the changed transaction is a repeat"
     assert statuses == ["RJCT AM05"]
-
-
-def pay_with_invalid_envelope(network, account, reference):
-    api = Api(network)
-    encrypt_text = api.signer.encrypt_text
-
-    def encrypt_and_damage(*arguments):
-        data, tag = encrypt_text(*arguments)
-        return data[:-1] + bytes([data[-1] ^ 1]), tag
-
-    api.signer.encrypt_text = encrypt_and_damage
-    request = api.signer.sign_transfer("0-1", account, 1, reference, "12 chairs")
-    assert api.send_json("/v1/requests", {"request": request})["status"] == "settled"
-
-
-@mark_known_issue("B872", "an invalid envelope looks like a missing key")
-def test_the_event_of_an_invalid_envelope_differs_from_that_of_a_missing_key(network, hubs):
-    def read_event(hub):
-        event = hub.find_event("payment", "ENVELOPE")
-        assert event.get("content") not in ("message", "substitute")
-        return event.attrib
-
-    pay_with_invalid_envelope(network, "1-1", "ENVELOPE")
-    with_key = read_event(hubs[1])
-    (network.directory / "bank-1/reading.key").unlink()
-    replace_keys(network, 1, ["reading"])
-    wait_for_directories(network)
-    with run_gateway(network, bank=1) as url:
-        without_key = read_event(Hub(url))
-    assert with_key != without_key, "an invalid envelope looks like a missing key"
-
-
-@mark_known_issue("B872", "an invalid envelope looks like a missing key")
-def test_the_row_of_an_invalid_envelope_differs_from_that_of_a_missing_key(network, tmp_path):
-    pay_with_invalid_envelope(network, "3-1", "A")
-    key_path = shutil.copy(network.directory / "bank-3/terminal.key", tmp_path)
-    keyless = wulan.Client(wulan.read_cluster(network.genesis_path), wulan.read_key(key_path))
-
-    def read_row(client):
-        wait_until(lambda: client.read_statement("3-1").rows)
-        (row,) = client.read_statement("3-1", with_remittances=True).rows
-        assert row.is_unreadable
-        # Two reads can have different signers.
-        return dataclasses.replace(row, receipt=None)
-
-    rows = [read_row(client) for client in (network.create_client(3), keyless)]
-    assert rows[0] != rows[1], "an invalid envelope looks like a missing key"
 
 
 @mark_known_issue("B869", "the plaintext payment has settled", is_strict=False)

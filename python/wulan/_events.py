@@ -2,11 +2,11 @@
 
 import datetime
 import json
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from wulan._liquidity import AlertRule, parse_rule
 
-RawEvent = tuple[str, tuple[int, int], int, str, str, bytes | None, bool]
+RawEvent = tuple[str, tuple[int, int], int, str, str, bytes | None, bool, bool]
 
 
 @dataclass(frozen=True, slots=True)
@@ -28,6 +28,7 @@ class PaymentEvent(Event):
     reference: str
     remittance: bytes | None
     is_unreadable: bool
+    has_invalid_envelope: bool = field(default=False, kw_only=True)
 
 
 @dataclass(frozen=True, slots=True)
@@ -71,7 +72,7 @@ class Alert(Event):
 
 
 def parse_event(raw: RawEvent) -> Event:
-    kind, position, time_us, request_id, entry_json, remittance, is_unreadable = raw
+    kind, position, time_us, request_id, entry_json, remittance, is_unreadable, is_invalid = raw
     entry = json.loads(entry_json)
     (fields,) = entry["operation"].values()
     if kind == "alert":
@@ -86,8 +87,16 @@ def parse_event(raw: RawEvent) -> Event:
     transfer = details["from"], details["to"], int(details["amount"]), details["reference"]
     shared = position, time_us, request_id, *transfer, remittance, is_unreadable
     if kind == "reservation":
-        return Reservation(*shared, entry["outcome"]["reserved"]["deadline"])
+        return Reservation(
+            *shared, entry["outcome"]["reserved"]["deadline"], has_invalid_envelope=is_invalid
+        )
     if kind == "recall":
-        return Recall(*shared, fields["kind"] == "answer")
+        return Recall(*shared, fields["kind"] == "answer", has_invalid_envelope=is_invalid)
     reservation = fields["reservation"]["height"], fields["reservation"]["index"]
-    return Release(*shared, reservation, entry["outcome"]["rejected"], fields["reason"])
+    return Release(
+        *shared,
+        reservation,
+        entry["outcome"]["rejected"],
+        fields["reason"],
+        has_invalid_envelope=is_invalid,
+    )

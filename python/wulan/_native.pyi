@@ -88,7 +88,9 @@ class Cluster:
         writes. Pass `allow_retired_keys` only for a receipt that you stored before that change.
         """
 
-    def verify_statement(self, statement_json: str, *, allow_retired_keys: bool = False) -> Statement:
+    def verify_statement(
+        self, statement_json: str, *, allow_retired_keys: bool = False
+    ) -> Statement:
         """Verify a statement offline. Raises InvalidReceiptError.
 
         It also raises if too few signers still have their keys. Export the statement again then,

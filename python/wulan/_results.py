@@ -97,6 +97,8 @@ class Row:
     """The credit that this row returns, if it is a return."""
     is_unreadable: bool = False
     """Whether `remittance` is None because it does not decrypt with this client's reading keys."""
+    has_invalid_envelope: bool = False
+    """Whether the envelope names one of those keys, so the payer is at fault. Pages set it."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -133,7 +135,7 @@ class TerminalRow:
 
 @dataclass(frozen=True, slots=True)
 class AccountRow:
-    """An account in one replica's state."""
+    """An account, whose balance has no proof."""
 
     account: str
     balance: int

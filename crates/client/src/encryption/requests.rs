@@ -51,6 +51,15 @@ impl Client {
         self.get_remittance_keys().decrypt_remittance(self.0.cluster.get_id(), entry, remittance)
     }
 
+    /// Like [`Self::decrypt_remittance`]. Returns whether the envelope names a reading key of this
+    /// client and does not decrypt, which is the payer's fault.
+    pub fn decrypt_and_detect_fault(&self, entry: &Entry, remittance: &mut Remittance) -> bool {
+        self.decrypt_remittance(entry, remittance).is_none()
+            && self.get_remittance_keys().is_named_reader(remittance)
+            // The key file may have gained the key since the first attempt.
+            && self.decrypt_remittance(entry, remittance).is_none()
+    }
+
     /// See [`RemittanceKeys::decrypt_receipt`].
     pub fn decrypt_receipt(&self, receipt: &mut Receipt) {
         self.get_remittance_keys().decrypt_receipt(self.0.cluster.get_id(), receipt);

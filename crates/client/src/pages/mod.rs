@@ -170,10 +170,7 @@ impl Client {
             if let Some(remittance) =
                 remittance.as_mut().filter(|own| is_decrypted && own.is_encrypted())
             {
-                let is_invalid = self.decrypt_remittance(&row.entry, remittance).is_none()
-                    && self.get_remittance_keys().is_named_reader(remittance)
-                    // The key file may have gained the key since the first attempt.
-                    && self.decrypt_remittance(&row.entry, remittance).is_none();
+                let is_invalid = self.decrypt_and_detect_fault(&row.entry, remittance);
                 invalid_envelope_positions.extend(is_invalid.then_some(row.position));
             }
         }

@@ -68,6 +68,8 @@ pub(super) struct EventWriter<'a> {
     pub text: String,
     pub bank: BankId,
     pub settings: &'a Settings,
+    /// Whether the remittance names a reading key of this gateway, and does not decrypt.
+    pub has_invalid_envelope: bool,
 }
 
 impl EventWriter<'_> {
@@ -160,6 +162,7 @@ impl EventWriter<'_> {
             (None, None) => "unreadable",
         };
         self.append_value("content", content);
+        self.append_text("invalid-envelope", self.has_invalid_envelope.then_some("true"));
         self.text.push('>');
         match document {
             Some(document) => self.text.push_str(&document.xml),

@@ -40,7 +40,9 @@ impl EventPage {
     fn write_events(verified: &VerifiedPage, bank: BankId, settings: &Settings) -> Self {
         let rows = verified.page.rows.iter().zip(&verified.remittances);
         let events = rows.filter_map(|(row, remittance)| {
-            EventWriter { text: String::new(), bank, settings }
+            let has_invalid_envelope =
+                verified.invalid_envelope_positions.binary_search(&row.position).is_ok();
+            EventWriter { text: String::new(), bank, settings, has_invalid_envelope }
                 .create_event(row, remittance.as_ref())
         });
         Self::Written { events: events.collect(), next: verified.page.next }
@@ -135,13 +137,15 @@ impl EventStream {
                     if has_unreadable_credit(verified, bank) {
                         let directory = self.client.refresh_key_directory().await?;
                         self.client.get_remittance_keys().check_reading_key(&directory, bank)?;
+                        verified.invalid_envelope_positions.clear();
                         for (row, remittance) in
                             verified.page.rows.iter().zip(&mut verified.remittances)
                         {
                             if let Some(remittance) =
                                 remittance.as_mut().filter(|own| own.is_encrypted())
+                                && self.client.decrypt_and_detect_fault(&row.entry, remittance)
                             {
-                                self.client.decrypt_remittance(&row.entry, remittance);
+                                verified.invalid_envelope_positions.push(row.position);
                             }
                         }
                     }

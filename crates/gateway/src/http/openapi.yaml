@@ -146,3 +146,4 @@ components:
         original-reference: { type: string, xml: { attribute: true } }
         reason: { type: string, xml: { attribute: true } }
         content: { enum: [message, substitute, unreadable], xml: { attribute: true } }
+        invalid-envelope: { type: boolean, description: The sender has encrypted the remittance wrongly, xml: { attribute: true } }
