@@ -455,9 +455,9 @@ class Client:
         ]
 
     def list_accounts(self) -> list[AccountRow]:
-        """List the bank's accounts, on which f + 1 replicas agree. Balances are unverified."""
+        """List the bank's accounts, on which f + 1 replicas agree. Balances have no proof."""
         return [AccountRow(*row) for row in self._terminal.list_table("accounts")]
 
     def list_caps(self) -> list[CapRow]:
-        """List each readable debit cap, on which f + 1 replicas agree, and unverified position."""
+        """List each readable debit cap, on which f + 1 replicas agree, and net position."""
         return [CapRow(*row) for row in self._terminal.list_table("caps")]

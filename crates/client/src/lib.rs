@@ -33,6 +33,7 @@ mod selector;
 mod settlement;
 mod shared;
 mod statements;
+mod tables;
 mod terminal;
 mod verifier;
 

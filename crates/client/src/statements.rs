@@ -1,4 +1,4 @@
-//! Certified statements, the positions of closed days, and the ledger's tables.
+//! Certified statements, and the positions of closed days.
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
@@ -7,9 +7,9 @@ use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::sync::Semaphore;
 use wulan_types::{
-    ClosedDay, Day, EntryPosition, LedgerTable, MAX_FEED_PAGE_ROWS, PageScope, Period, Posting,
-    PostingVerifier, QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Signable, Signed,
-    Statement, StatementCertificate, StatementSummary, TableRow, Threshold,
+    ClosedDay, Day, EntryPosition, MAX_FEED_PAGE_ROWS, PageScope, Period, Posting, PostingVerifier,
+    QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Signable, Signed, Statement,
+    StatementCertificate, StatementSummary, Threshold,
 };
 
 use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
@@ -250,33 +250,4 @@ impl Client {
             _ => Err(ClientError::Timeout),
         }
     }
-
-    /// Lists `table`. It needs an admin key. f + 1 replicas agree on each page, except for its
-    /// balances and net positions, which are unverified. Pages may come from different heights.
-    pub async fn list_table(&self, table: LedgerTable) -> Result<Vec<TableRow>, ClientError> {
-        let (mut rows, mut next) = (Vec::new(), Some(0));
-        while let Some(start) = next {
-            let QueryAnswer::Table(page) =
-                self.read_agreed_answer(QueryKind::Table { table, start }, remove_balances).await?
-            else {
-                return Err(ClientError::Timeout);
-            };
-            rows.extend(page.rows);
-            next = page.next;
-        }
-        Ok(rows)
-    }
-}
-
-/// Returns a table's page without the values that every block may change.
-fn remove_balances(answer: &QueryAnswer) -> QueryAnswer {
-    let mut answer = answer.clone();
-    if let QueryAnswer::Table(page) = &mut answer {
-        page.rows.iter_mut().for_each(|row| match row {
-            TableRow::Terminal { .. } => {}
-            TableRow::Account { balance, .. } => *balance = 0,
-            TableRow::Cap { net_position, .. } => *net_position = 0,
-        });
-    }
-    answer
 }
