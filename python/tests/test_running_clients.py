@@ -2,6 +2,7 @@
 
 import datetime
 import json
+import os
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -128,6 +129,18 @@ def test_a_page_refuses_the_end_of_a_period(network):
     assert result["error"] == "--before needs --from"
 
 
+def test_only_the_owner_reads_a_receipt_with_a_decrypted_remittance(network, tmp_path):
+    arguments = ["--from", "0-1", "--to", "1-1", "--amount", 1, "--remittance", "Jane's wage"]
+    umask = os.umask(0o022)
+    try:
+        network.run_command("transfer", *arguments, "--receipt", tmp_path / "text.json")
+        network.run_command("transfer", *arguments[:-2], "--receipt", tmp_path / "empty.json")
+    finally:
+        os.umask(umask)
+    modes = [(tmp_path / name).stat().st_mode & 0o777 for name in ("text.json", "empty.json")]
+    assert modes == [0o600, 0o644]
+
+
 def test_python_needs_a_block_proof_for_a_receipt_of_retired_keys(network, tmp_path):
     path, proof_path = tmp_path / "receipt.json", tmp_path / "proof.json"
     network.run_command(
@@ -144,3 +157,18 @@ def test_python_needs_a_block_proof_for_a_receipt_of_retired_keys(network, tmp_p
     network.run_command("verify-receipt", path, "--save-block-proof", proof_path)
     receipt = cluster.verify_receipt(path.read_text(), block_proof_json=proof_path.read_text())
     assert receipt == cluster.verify_receipt(path.read_text(), allow_retired_keys=True)
+
+
+def test_python_refuses_a_statement_of_retired_keys(network, tmp_path):
+    network.submit_proposal(tmp_path, "close-day", "--day", 1)
+    text = network.create_client().export_statement("0-1", day=1).to_json()
+    network.cluster.verify_statement(text)
+    signer = json.loads(text)["certificate"]["signatures"][0][0]
+    options = ["--bank", signer, "--new-replica-key", tmp_path / "new.key"]
+    (tmp_path / "replacement").mkdir()
+    network.submit_proposal(tmp_path / "replacement", "replace-keys", *options)
+    network.run_command("members")
+    cluster = wulan.read_cluster(network.genesis_path)
+    with pytest.raises(wulan.InvalidReceiptError, match="retired keys"):
+        cluster.verify_statement(text)
+    assert cluster.verify_statement(text, allow_retired_keys=True).day == 1

@@ -74,6 +74,11 @@ pub fn write_json_file(path: &Path, value: &impl Serialize) -> Result<()> {
     write_new_file(path, &serde_json::to_string_pretty(value)?, false)
 }
 
+/// Only the owner may read a receipt with a decrypted remittance.
+pub fn write_receipt_file(path: &Path, receipt: &wulan_types::Receipt) -> Result<()> {
+    write_new_file(path, &serde_json::to_string_pretty(receipt)?, receipt.disclosure.is_some())
+}
+
 fn strip_byte_order_mark(text: &str) -> &str {
     text.trim_start_matches('\u{feff}')
 }

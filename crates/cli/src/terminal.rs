@@ -9,7 +9,9 @@ use clap::Args;
 use wulan_client::{Client, ClientOptions, Cluster, Settlement};
 use wulan_types::{BankId, Genesis, Operation, PublicKey, ReplicaId};
 
-use crate::files::{GenesisFile, KeyFileArguments, read_key_file, read_node_file, write_json_file};
+use crate::files::{
+    GenesisFile, KeyFileArguments, read_key_file, read_node_file, write_receipt_file,
+};
 use crate::output::{Exit, Printer};
 use crate::receipts::{RequestResult, Status};
 
@@ -193,7 +195,7 @@ impl SubmissionArguments {
         printer: Printer,
     ) -> Exit {
         if let (Some(path), Some(receipt)) = (&self.receipt, &result.receipt)
-            && let Err(error) = write_json_file(path, receipt)
+            && let Err(error) = write_receipt_file(path, receipt)
         {
             printer.report_write_failure(
                 &error.context("the receipt is not saved; `wulan lookup` fetches it again"),

@@ -9,7 +9,7 @@ use wulan_client::{RemittanceKeys, SecretKind};
 use wulan_types::{EncryptionKeys, Receipt};
 
 use crate::confirmation::ConfirmationArguments;
-use crate::files::{GenesisFile, write_json_file};
+use crate::files::{GenesisFile, write_receipt_file};
 use crate::output::{Exit, Printer};
 use crate::receipts::{read_proof_file, verify_receipt};
 
@@ -73,7 +73,7 @@ pub fn run_disclose(arguments: DiscloseArguments, printer: Printer) -> Result<Ex
             !remittance.is_encrypted(),
             "the remittance is unreadable: {key_path} has no key that it names"
         );
-        arguments.output.map(|path| write_json_file(&path, receipt)).transpose()?;
+        arguments.output.map(|path| write_receipt_file(&path, receipt)).transpose()?;
     }
     Ok(result.print_with_advice("", printer))
 }
