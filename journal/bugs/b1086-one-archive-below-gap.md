@@ -14,7 +14,7 @@
 
 **What cannot be fixed.** If at most f members vouch for the block, they may all be faulty and hold the retired keys. They can then present a credit that never settled with exactly the same evidence, and its return would pay them.
 The ledger's record does not help: only the payer's bank may read it, and it does not name a request id. So the lookup by id, `accept` and the gateway's return stay open, where 0.5.0 accepted real and forged receipts alike.
-`wulan return --original-receipt --allow-retired-keys` returns such a credit from a stored receipt.
+`wulan return` now stops too, since it would pay a forger. With `--allow-retired-keys` it returns a credit that the bank knows to be real.
 
 **Fixable, and not fixed.** A later block of the same archive with a current signer, or a peak above the gap, can prove the block, as in [B153](b153-history-below-gap.md). No query serves those to a terminal. Other archives use that evidence to copy the block, after which it is confirmed.
 

@@ -76,8 +76,8 @@ impl Client {
         self.require_confirmation(&receipt).await.map(|()| receipt)
     }
 
-    /// Retired keys can forge the result, so the caller compares it with a verified row.
-    pub(crate) async fn fetch_unconfirmed_receipt(
+    /// Retired keys can forge the result, so the caller confirms it, or compares it with a verified row.
+    pub async fn fetch_unconfirmed_receipt(
         &self,
         position: EntryPosition,
     ) -> Result<Receipt, ClientError> {

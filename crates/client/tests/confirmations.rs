@@ -178,3 +178,25 @@ async fn a_stored_request_gets_no_unconfirmed_receipt() {
         assert_eq!(matches!(resolution, Resolution::Saved(_)), change_count == 0);
     }
 }
+
+#[tokio::test]
+async fn a_closed_day_of_retired_keys_needs_a_confirmation() {
+    let keys = servers::start_refusing_servers(|keyring, kind| {
+        let QueryKind::ClosedDay { day } = kind else { return answer_query(None, kind) };
+        let mut row = servers::create_provable_row(&keyring.committee, POSITION.height);
+        let close = ConsortiumAction::CloseDay { day, not_before: 0 };
+        row.entry.operation = TestCluster::new(4).approve_action(close, 0, []);
+        row.entry.outcome = Outcome::Applied;
+        let (mut receipt, positions) = (servers::certify_row(keyring, row), vec![5, -5, 0, 0]);
+        receipt.certificate.header.summary_digest = compute_summary_digest(&[], &positions, None);
+        let receipt = sign_with_old_keys(&keyring.committee, receipt);
+        let closed =
+            ClosedDay { day, positions, batches: Vec::new(), receipt, positions_proof: None };
+        Ok(QueryAnswer::ClosedDay(closed.into()))
+    })
+    .await;
+    for change_count in [0, 2] {
+        let result = create_ledger(&keys, change_count).client.read_closed_day(1).await;
+        assert_eq!(result.is_ok(), change_count == 0, "{result:?}");
+    }
+}

@@ -1,6 +1,6 @@
 //! `return`: sends all or part of a credit back.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::{Result, bail, ensure};
 use clap::{ArgGroup, Args};
@@ -24,9 +24,9 @@ pub struct ReturnArguments {
     /// The receipt of the credit; it needs no replica that still holds the block
     #[arg(long, value_name = "FILE", group = "credit")]
     original_receipt: Option<PathBuf>,
-    /// Accept an --original-receipt of retired keys that the members cannot confirm. Use it only
-    /// for a file that you stored before the key change
-    #[arg(long, conflicts_with = "original")]
+    /// Accept a credit of retired keys that the members cannot confirm. Use it only for a receipt
+    /// that you stored before the key change, or for a credit that your own books show
+    #[arg(long)]
     allow_retired_keys: bool,
     /// A whole number of minor units [default: the credit's amount]
     #[arg(long, value_parser = parse_amount)]
@@ -46,8 +46,15 @@ pub struct ReturnArguments {
     submission: SubmissionArguments,
 }
 
+const ADVICE: &str = "--allow-retired-keys accepts a credit that you know to be real";
+
 async fn fetch_credit(client: &Client, position: EntryPosition) -> Result<Receipt> {
-    match client.fetch_receipt(position).await {
+    let result = match client.fetch_receipt(position).await {
+        // `confirm_credit` decides whether that is an error.
+        Err(ClientError::UnconfirmedReceipt(_)) => client.fetch_unconfirmed_receipt(position).await,
+        result => result,
+    };
+    match result {
         Ok(receipt) => Ok(receipt),
         Err(ClientError::Refused(Refusal::NotAuthorized | Refusal::Undecided)) => bail!(
             "--original is {position}, but the replicas have no credit there that this key may read"
@@ -58,25 +65,20 @@ async fn fetch_credit(client: &Client, position: EntryPosition) -> Result<Receip
     }
 }
 
-async fn read_credit(
+async fn confirm_credit(
     terminal: &Terminal,
-    path: &Path,
+    credit: &Receipt,
     allow_retired_keys: bool,
-) -> Result<Receipt> {
-    let credit = read_json_file(path, "a receipt")?;
-    // The receipt may be of a new key, or of one whose retirement is not known here.
-    _ = terminal.client.refresh_key_history().await;
-    ensure!(terminal.cluster.verify_receipt_signatures(&credit), OriginalError::InvalidReceipt);
-    match terminal.client.require_confirmation(&credit).await {
+) -> Result<()> {
+    ensure!(terminal.cluster.verify_receipt_signatures(credit), OriginalError::InvalidReceipt);
+    match terminal.client.require_confirmation(credit).await {
         Err(ClientError::ForgedReceipt(position)) => {
             bail!(
-                "--original-receipt is signed with retired keys, and the ledger has no such credit at {position}"
+                "the receipt is signed with retired keys, and the ledger has no such credit at {position}"
             )
         }
-        Err(error) if !allow_retired_keys => bail!(
-            "cannot confirm --original-receipt: {error}; --allow-retired-keys accepts a file that you stored before the key change"
-        ),
-        _ => Ok(credit),
+        Err(error) if !allow_retired_keys => bail!("cannot confirm the credit: {error}; {ADVICE}"),
+        _ => Ok(()),
     }
 }
 
@@ -86,10 +88,14 @@ pub async fn run_return(arguments: ReturnArguments, printer: Printer) -> Result<
     let credit = match arguments.original {
         Some(position) => fetch_credit(&terminal.client, position).await?,
         None => {
-            let path = arguments.original_receipt.unwrap_or_default();
-            read_credit(&terminal, &path, arguments.allow_retired_keys).await?
+            let credit =
+                read_json_file(&arguments.original_receipt.unwrap_or_default(), "a receipt")?;
+            // The receipt may be of a new key, or of one whose retirement is not known here.
+            _ = terminal.client.refresh_key_history().await;
+            credit
         }
     };
+    confirm_credit(&terminal, &credit, arguments.allow_retired_keys).await?;
     let (order, remittance) = (ReturnOrder { amount, reason, reference }, remittance.as_bytes());
     let operation = terminal
         .cluster
