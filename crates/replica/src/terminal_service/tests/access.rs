@@ -36,6 +36,24 @@ const KEYS: [KeyName; 11] = [
     ("unenrolled", 0, 0),
 ];
 
+/// Further kinds of key, each with the index in `KEYS` of the key whose rights it has.
+const EQUIVALENT_KEYS: [(KeyName, usize); 8] = [
+    // It is read-only.
+    (("terminal", 0, 4), 1),
+    // The settlement agent.
+    (("terminal", 2, 4), 7),
+    // It has replaced another.
+    (("admin", 3, 1), 6),
+    // That replacement has revoked it.
+    (("terminal", 3, 4), 4),
+    // A terminal of the bank without a replica.
+    (("terminal", 4, 4), 7),
+    // The replaced key of another such bank.
+    (("admin", 5, 0), 10),
+    (("approver", 0, 0), 10),
+    (("signing", 0, 0), 10),
+];
+
 /// Returns what the manual grants each of `KEYS`: `P` is an answer that shows the payment, `a` another
 /// answer, and `-` a refusal. See `docs/permissions.md`, `docs/membership.md` and `docs/wire-format.md`.
 fn get_expected_row(kind: &QueryKind) -> &'static str {
@@ -52,6 +70,7 @@ fn get_expected_row(kind: &QueryKind) -> &'static str {
         | QueryKind::StatementSummary { scope: PageScope::Bank(_), .. } => "PP---------",
         QueryKind::NetPositions { .. } | QueryKind::LegacyNetPositions { .. } => "PP---PPa-a-",
         QueryKind::Table { table: LedgerTable::Caps, .. } => "P-----P--a-",
+        QueryKind::ClosedDay { day: 2 } => "P-----P--P-",
         QueryKind::Table { table: LedgerTable::Accounts, .. } => "P-----a--a-",
         QueryKind::Table { table: LedgerTable::Terminals, .. } | QueryKind::ClosedDay { .. } => {
             "a-----a--a-"
@@ -138,7 +157,9 @@ impl StoredFixture {
     fn run_proposal(&mut self, action: ConsortiumAction) {
         let cluster = &self.fixture.cluster;
         let admins = (0..3).map(|bank| cluster.create_signer("admin", bank, 0));
-        self.run_operation(KEYS[0], cluster.approve_action(action, 0, admins));
+        let created_at = Some(self.fixture.certified_height + 1);
+        let proposal = ConsortiumProposal { created_at, action, nonce: 0, expires_at: Micros::MAX };
+        self.run_operation(KEYS[0], cluster.approve_proposal(proposal, admins));
     }
 
     fn read_answer(
@@ -189,26 +210,58 @@ fn shows_payment(answer: &QueryAnswer) -> bool {
         .any(|word| word == REFERENCE || values.iter().any(|value| value == word))
 }
 
+fn list_differences(stored: &mut StoredFixture, kinds: &[QueryKind]) -> Vec<String> {
+    let mut differences = Vec::new();
+    for kind in kinds {
+        for (key, column) in KEYS.into_iter().zip(0..).chain(EQUIVALENT_KEYS) {
+            let result = match stored.read_answer(key, kind.clone()) {
+                Some(answer) if shows_payment(&answer) => "P",
+                Some(_) => "a",
+                None => "-",
+            };
+            if result != &get_expected_row(kind)[column..=column] {
+                differences.push(format!("{key:?} gets {result} for {kind:?}"));
+            }
+        }
+    }
+    differences
+}
+
 #[test]
 fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
     let mut stored = StoredFixture::new();
     let cluster = stored.fixture.cluster.clone();
-    let registration = cluster.create_bank_registration(4).into();
-    let reference_limits = ReferenceLimits { window_us: DAY, capacity: 1_000 };
-    stored.run_proposal(ConsortiumAction::AddBank { registration, reference_limits });
-    for (index, account) in [(1, 0), (2, 5)] {
-        let signer = cluster.create_signer("terminal", 0, index);
-        let enrolment =
-            Enrolment::sign(&*signer, &cluster.committee.cluster_id, BankId(0)).unwrap();
-        let update = PermissionUpdate { accounts: Some((account, account)), max_amount: None };
-        stored.run_bank_action(0, update.create_action(enrolment));
+    for bank in [4, 5] {
+        let registration = cluster.create_bank_registration(bank).into();
+        let reference_limits = ReferenceLimits { window_us: DAY, capacity: 1_000 };
+        stored.run_proposal(ConsortiumAction::AddBank { registration, reference_limits });
     }
+    for (bank, index, accounts, max_amount) in [
+        (0, 1, Some((0, 0)), None),
+        (0, 2, Some((5, 5)), None),
+        (0, 4, None, Some(0)),
+        (2, 4, None, Some(0)),
+        (3, 4, None, None),
+        (4, 4, None, None),
+    ] {
+        let signer = cluster.create_signer("terminal", bank, index);
+        let enrolment =
+            Enrolment::sign(&*signer, &cluster.committee.cluster_id, BankId(bank)).unwrap();
+        let update = PermissionUpdate { accounts, max_amount };
+        stored.run_bank_action(bank, update.create_action(enrolment));
+    }
+    let key = cluster.create_signer("terminal", 2, 4).get_public_key();
+    let agent = SettlementAgent { key, daily_limit: 100 };
+    stored.run_proposal(ConsortiumAction::SetSettlementAgent(Some(agent)));
     let terminal = cluster.create_signer("terminal", 0, 3).get_public_key();
     stored.run_bank_action(0, BankAction::RevokeTerminal { terminal });
     let rule = AcceptanceRule { first_account: 0, last_account: 0, timeout_us: 20 * SECOND };
     stored.run_bank_action(1, BankAction::SetAcceptance(Some(rule)));
-    let replacement = KeyReplacement { replica: None, ..cluster.create_key_replacement(3, 1) };
-    stored.run_proposal(ConsortiumAction::ReplaceKeys(replacement.into()));
+    for bank in [3, 5] {
+        let replacement =
+            KeyReplacement { replica: None, ..cluster.create_key_replacement(bank, 1) };
+        stored.run_proposal(ConsortiumAction::ReplaceKeys(replacement.into()));
+    }
     stored.run_proposal(ConsortiumAction::CloseDay { day: 1, not_before: 0 });
 
     let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
@@ -234,6 +287,8 @@ fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
         QueryKind::ReferenceStatuses { transfers: vec![transfer.clone()] },
         QueryKind::Receipts { positions: vec![position] },
         QueryKind::ClosedDay { day: 1 },
+        QueryKind::ClosedDay { day: 2 },
+        QueryKind::Table { table: LedgerTable::Caps, start: 0 },
         create_summary(PageScope::Account(from)),
         create_summary(PageScope::Bank(bank)),
         QueryKind::Table { table: LedgerTable::Terminals, start: 0 },
@@ -260,23 +315,19 @@ fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
         let is_listed = kinds.iter().any(|kind| encode(kind)[0] == tag);
         assert_eq!(is_listed, !error.contains("variant"), "query {tag}: {error}");
     }
-    let mut differences = Vec::new();
-    let mut check_kind = |stored: &mut StoredFixture, kind: QueryKind| {
-        let row = String::from_iter(KEYS.map(|key| match stored.read_answer(key, kind.clone()) {
-            Some(answer) if shows_payment(&answer) => 'P',
-            Some(_) => 'a',
-            None => '-',
-        }));
-        differences.extend((row != get_expected_row(&kind)).then(|| format!("{row}: {kind:?}")));
-    };
-    kinds.into_iter().for_each(|kind| check_kind(&mut stored, kind));
-    // The table has only the open day.
-    let to = AccountId { number: 1, ..to };
-    stored.run_operation(
-        KEYS[1],
-        Operation::Transfer { from: AccountId { number: 1, ..from }, to, amount: AMOUNT },
-    );
-    check_kind(&mut stored, QueryKind::Table { table: LedgerTable::Caps, start: 0 });
+    // The table of caps has only the open day.
+    let [from, to] = [from, to].map(|account| AccountId { number: 1, ..account });
+    stored.run_operation(KEYS[1], Operation::Transfer { from, to, amount: AMOUNT });
+    let mut differences = list_differences(&mut stored, &kinds);
+
+    // None of these changes what a key may read.
+    let approver = cluster.create_signer("approver", 0, 0).get_public_key();
+    stored.run_bank_action(0, BankAction::BarWithApprover { approver });
+    stored.run_proposal(ConsortiumAction::CloseBank { bank: BankId(4) });
+    for bank in [0, 1, 2].map(BankId) {
+        stored.run_proposal(ConsortiumAction::SetSuspended { bank, is_suspended: true });
+    }
+    differences.extend(list_differences(&mut stored, &kinds));
     assert!(differences.is_empty(), "{differences:#?}");
 }
 
