@@ -1,0 +1,45 @@
+# The warnings that apply with default settings
+
+A model that had not written the code listed 26 warnings of the manual of 0.5.0 that apply without any option. A warning is no fix, so a second model went through them.
+Each is fixed, is an open bug with its own entry, or has the argument why no default can remove it. The arguments rest on reading, not on runs.
+
+## Wrong results and double payments
+
+| | Warning | Result |
+|---|---|---|
+| D1 | A transfer without a reference pays each time it is signed, and an undated one again after 7 days. | **No fix.** A repeat and a second equal payment are the same input, and the second must settle. A default date would come from the clock, so the late repeat would have a new one. Requiring both would stop every program that omits them. No result is wrong: after a timeout the command prints the id that `lookup` takes. |
+| D2 | A UETR with a new date pays again after its record has expired. | [B810](bugs/b810-uetr-settles-again.md) |
+| D3 | A file with a new id or date pays again. | [B812](bugs/b812-changed-list-id-or-date.md) |
+| D4 | A truncated CSV pays a cut amount, and the complete file is then refused. | **Fixed** by [B811](bugs/b811-truncated-list.md), and B812 offers the added rows. A file that is cut between rows equals a shorter list; it pays only whole, correct rows. |
+| D5 | After `rejected`, an earlier request may still settle. | **Fixed** for files by [B816](bugs/b816-rejected-row-settles.md). A single command reports its own request, truly, and only its caller knows of an earlier `unknown` one. Recording every rejection would forbid the retry after a top-up, and waiting would delay each rejection by 40 s. A retry under the same reference pays once. |
+| D6 | The gateway's `RJCT` may be unrecorded, or hide a settlement. | **Fixed** by [B833](bugs/b833-rejection-of-settled-transaction.md) and [B835](bugs/b835-two-final-statuses.md); see [final negative statuses](final-negative-statuses.md). An unrecorded one is a defect of the bytes, which every delivery of them has. `AM05` is true of the second transaction. |
+| D7 | After a stall, a payment settles after its deadline by the clock. | **No fix**: a block that may have committed cannot be dated again ([K11](receipt-time-bound.md)). |
+| D8 | An old disk signs again. | [K5](bugs/k5-old-disk-votes.md). `marker_file` can have no default: it helps only on a volume that is not rolled back with the data, and only the operator knows one. |
+| D9 | `verify-receipt` accepts a forged old receipt. | **Fixed** by [K24](bugs/k24-retired-keys.md). An offline verifier without the proof of the change has the inputs of one from before it. |
+| D10 | Listed balances, and HTTP answers without a proof, are one replica's. | **Fixed** for lists by [B1311](bugs/b1311-one-replica-states-listed-balances.md). An HTTP call reaches one replica, which could forge any agreement that it reported without signatures; `balance`, `proven_feed` and statements have proofs. |
+| D11 | `audit` passes with `unchecked` signatures, and the margin rests on an old scrub. | **No wrong result.** A thin form lacks the signed bytes, so one member's disk cannot show them, and the audit counts them. The scrub is [B191](bugs/b191-deleted-archive-files.md). |
+| D12 | After an upgrade, a copy of a file of 0.1.0, or an old message at a new path, can pay again. | [B817](bugs/b817-list-without-its-tag-key.md) and [B819](bugs/b819-old-unpaid-row.md) cover what has a record. **No fix** without one: such a copy and a new list with equal rows are the same input. |
+| D13 | Clocks that are ahead together stop all payments. | [K16](bugs/k16-wrong-majority-clocks.md). Requests are refused, and none gets a wrong result. |
+
+## Data loss
+
+| | Warning | Result |
+|---|---|---|
+| D14 | Without `reading.key`, a bank loses its remittances. | **No fix.** Whoever could restore the key could read them, and only the two banks and a named regulator may. The ciphertexts stay, and each counterparty can disclose its texts. `keygen` keeps earlier keys and overwrites none. |
+| D15 | A payer can settle with an unreadable remittance. | [B872](bugs/b872-invalid-envelope-looks-like-missing-key.md). Replicas cannot check a ciphertext that they may not read; the payee sees whose fault it is, and can decline or return. |
+| D16 | The archive is in the home directory, so one disk holds both copies. | **No loss** within the fault bound: pruning needs a quorum of archives, and the margin counts that disk as one member. [B882](bugs/b882-archive-takes-the-reserve.md) fixed the full disk, and [B805](bugs/b805-only-archive-under-a-waiver.md) the margin under a waiver. |
+| D17 | `coded` loses remittances with 23 disks instead of 31. | **No loss** within the fault bound of 10. The uncopied blocks are [B153](bugs/b153-history-below-gap.md), and lower the reported margin. |
+| D18 | The upgrade makes decisions of 0.1.0 and 0.2.0 impossible to replay. | **No loss** of a block or a signed report, and the audit says which decisions it has not replayed. The replay needs those releases' learner and its unsigned state, which the upgrade's step 2 tells the operator to copy. |
+
+## Leaks and excess authority
+
+| | Warning | Result |
+|---|---|---|
+| D19 | An upgraded cluster keeps sending plaintext, and old remittances stay readable. | **No fix.** The upgrade cannot create the banks' secret keys or replace their terminals, so requiring encryption would stop their payments. Every member has stored the old texts, and certificates cover them. |
+| D20 | Every member sees accounts, amounts, references, times and sizes. | **No fix.** Each replica executes the transfer and compares its reference. A hashed invoice number could be guessed, and would break the payee's match. |
+| D21 | A saved receipt holds the text and its key. | Its file mode is **fixed** by [B1312](bugs/b1312-receipt-is-readable-by-all.md). Proving the text is the receipt's purpose, and it opens no other payment. |
+| D22 | `keygen --home` puts the admin, reading and tag keys beside `replica.key`. | **No fix.** Each has mode 600, and the replica needs none of them. The command runs as one user on one machine, so any other default directory has the same readers. `reading.key` cannot follow permissions, since a payer encrypts to a bank, and forward secrecy would contradict reading the retained history. |
+| D23 | After `publish-keys`, a stolen previous key stays in use for an hour. | **No fix.** The ledger cannot tell a theft from a routine change, whose hour keeps running terminals from being refused. The bank states a theft with `--revoke`. Terminals change within two minutes in either case. A cut-off replica cannot know of the revocation. |
+| D24 | A payer and a faulty replica can send plaintext or omit the regulator. | [B869](bugs/b869-plaintext-is-not-reported.md) reports plaintext. An omitted regulator is not reported: only the admitting replica sees a coded envelope. It exposes nothing, and the regulator sees each row that it cannot read. |
+| D25 | A terminal key debits every account of its bank, and a narrowed key can confirm a guess. | **No fix.** An enrolment without options is the admin's grant of all accounts, and no narrower default could know which to grant. A repeat must get its first result also from a narrowed key, so an equal guess is told from a conflict; it needs the reference, the accounts, the amount and the text. |
+| D26 | Every local user can pay through the gateways of `testnet` and read the operator endpoints. The lab's keys are public. | **No leak.** `testnet` and the lab hold invented money, and `gateway` itself needs `--client-ca` or an explicit `--without-tls`. The operator endpoints are read-only, are on loopback, and name no account, terminal or remittance. |
