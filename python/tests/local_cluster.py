@@ -22,8 +22,10 @@ MODULE = os.environ.get("SOFTHSM2_MODULE", "/usr/lib/softhsm/libsofthsm2.so")
 PIN = "user-pin-7391"
 TOKEN_OPTIONS = ["--pkcs11-module", MODULE, "--pkcs11-token", "bank", "--pkcs11-label"]
 # Each worker of pytest has its own ports, below those that `testnet` selects at random.
-FIRST_PORT = 7_400 + 512 * int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-BASE_PORTS = itertools.cycle(range(FIRST_PORT, FIRST_PORT + 512, 32))
+CLUSTER_PORT_COUNT = 16
+WORKER_INDEX = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
+WORKER_COUNT = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", "1"))
+BASE_PORTS = itertools.cycle(range(7_400, 9_448, CLUSTER_PORT_COUNT)[WORKER_INDEX::WORKER_COUNT])
 
 
 def wait_until(condition: Callable[[], bool]) -> None:
@@ -36,8 +38,13 @@ def wait_until(condition: Callable[[], bool]) -> None:
 def is_port_free(port: int) -> bool:
     with contextlib.suppress(OSError), socket.socket(type=socket.SOCK_DGRAM) as probe:
         probe.bind(("127.0.0.1", port))
+        socket.create_server(("127.0.0.1", port)).close()
         return True
     return False
+
+
+def are_cluster_ports_free(base_port: int) -> bool:
+    return all(map(is_port_free, range(base_port, base_port + CLUSTER_PORT_COUNT)))
 
 
 def is_process_stopped(process_id: int) -> bool:
@@ -127,7 +134,7 @@ def run_cluster(directory: Path, has_gateways: bool = False) -> Iterator[LocalCl
     if not has_gateways:
         command += ["--without-currency", "--without-gateways"]
     if "PYTEST_XDIST_WORKER" in os.environ and not (directory / "genesis.json").exists():
-        command += ["--base-port", str(next(filter(is_port_free, BASE_PORTS)))]
+        command += ["--base-port", str(next(filter(are_cluster_ports_free, BASE_PORTS)))]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             description = json.loads(process.stdout.readline())
