@@ -8,6 +8,6 @@
 
 **Fix.** A query that is planned while the ledger has uncommitted blocks waits until they are committed. After a rollback, or after 2 s, it is refused as `undecided`.
 
-**Cost.** Under load a status takes up to one commit longer. While no quorum commits, a replica with a speculative block answers no status query. `test_a_timeout_is_not_taken_for_unpaid` needs those answers, and failed 5 of 12 runs. With the same assertions on a `pbft` cluster, it passed 24 of 24.
+**Cost.** Under load a status takes up to one commit longer. While no quorum commits, a replica with a speculative block answers no status query. `test_a_timeout_is_not_taken_for_unpaid` needs those answers, and failed 5 of 12 runs. It now waits for a status before it pauses two `zyzzyva` replicas, and pauses them again if a run gets no status and so sends nothing. It passed 24 of 24 runs under load, with 3 pauses on average.
 
 **Test.** `status_waits_for_the_commit_of_the_blocks_that_it_follows_from`.

@@ -119,18 +119,17 @@ def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_s
 
 
 @pytest.fixture
-def pbft_network(tmp_path):
-    """A replica with a speculative block answers no status query until that commits."""
+def speculative_network(tmp_path):
     directory = tmp_path / "cluster"
-    create_cluster(directory, policy="fixed:pbft", **GENESIS_PARAMETERS)
+    create_cluster(directory, policy="fixed:zyzzyva", **GENESIS_PARAMETERS)
     with run_cluster(directory) as cluster:
         yield cluster
     shutil.rmtree(directory)
 
 
 @pytest.mark.parametrize(("number", "pause_s"), [(6, 0), (7, VALIDITY_S + 1)])
-def test_a_timeout_is_not_taken_for_unpaid(pbft_network, path, number, pause_s):
-    network = pbft_network
+def test_a_timeout_is_not_taken_for_unpaid(speculative_network, path, number, pause_s):
+    network = speculative_network
     rows = "".join(f"0-{number},1-{number},1,T{number}-{index}\n" for index in range(600))
     write_list(path, f"timeout-{number}", REFERENCE_HEADER + rows)
     # A first run declares the list, and the ledger records none of its rejections.
@@ -140,13 +139,23 @@ def test_a_timeout_is_not_taken_for_unpaid(pbft_network, path, number, pause_s):
         )
         if action == "freeze":
             pay_file(network, path, 3)
-    with network.pause_replicas(2, 3):
-        # Replicas 0 and 1 still answer queries, but nothing commits.
-        counts = pay_file(network, path, 5, "--timeout", "1")["rows"]
-        assert (counts["unknown"], counts["not_sent"]) == (512, 88)
-        with network.pause_replicas(0):
-            assert pay_file(network, path, 5, "--timeout", "0.3")["status"] == "unknown"
-            time.sleep(pause_s)
+
+    def has_sent_rows_without_a_quorum():
+        # An early receipt does not show that its block is committed, but a status does.
+        assert pay_file(network, path, 0, "--dry-run")["pay"]["count"] == 600
+        with network.pause_replicas(2, 3):
+            result = pay_file(network, path, 5, "--timeout", "1")
+            # Replicas 0 and 1 answer no status if the pause has left them a speculative block.
+            if "rows" not in result:
+                assert result["status"] == "unknown"
+                return False
+            assert (result["rows"]["unknown"], result["rows"]["not_sent"]) == (512, 88)
+            with network.pause_replicas(0):
+                assert pay_file(network, path, 5, "--timeout", "0.3")["status"] == "unknown"
+                time.sleep(pause_s)
+        return True
+
+    wait_until(has_sent_rows_without_a_quorum)
     pay_file(network, path, 0)
     assert network.read_credit(f"1-{number}") == 600
 
