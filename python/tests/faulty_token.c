@@ -1,6 +1,9 @@
 /* A PKCS#11 module that forwards to MODULE, with the faults that its variables select. */
+#define _GNU_SOURCE
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <stdatomic.h>
+#include <stdlib.h>
 #include <unistd.h>
 
 typedef unsigned long word;
@@ -14,7 +17,7 @@ struct function_list {
 };
 
 int is_disconnected, is_unreadable, login_code, failed_login_count, session_limit;
-static atomic_int session_count;
+static atomic_int session_count, call_count;
 static word last_slot;
 static struct function_list *target, wrapper;
 
@@ -37,7 +40,23 @@ static word open_session(word slot, word flags, void *context, void *callback, w
   return target->functions[OPEN_SESSION](slot, flags, context, callback, session);
 }
 
+/* A real module frees its state at the exit, so a call that is in progress then can crash. */
+__attribute__((destructor)) static void check_exit(void) {
+  if (call_count) abort();
+}
+
+/* With SLOW_CALL_MS, delays the calls of all threads but the main one. */
+static void delay_call(void) {
+  const char *delay_ms = getenv("SLOW_CALL_MS");
+  if (!delay_ms || gettid() == getpid()) return;
+  call_count++;
+  close(creat(getenv("SLOW_CALL_MARKER"), 0600));
+  usleep(1000 * atoi(delay_ms));
+  call_count--;
+}
+
 static word close_session(word session) {
+  delay_call();
   session_count--;
   return target->functions[CLOSE_SESSION](session);
 }
@@ -50,6 +69,7 @@ static word log_in(word session, word user, void *pin, word length) {
 
 static word sign_data(word session, void *data, word length, void *output, word *output_length) {
   if (session_limit) usleep(10000);
+  delay_call();
   return target->functions[SIGN](session, data, length, output, output_length);
 }
 

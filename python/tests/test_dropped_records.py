@@ -1,4 +1,4 @@
-"""A standard transaction repeats an instant one, whose record the ledger had no capacity to retain."""
+"""A standard transaction repeats an instant one, whose record the ledger has dropped early."""
 
 import concurrent.futures
 import datetime

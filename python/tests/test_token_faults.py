@@ -1,14 +1,17 @@
 """Tokens that lose their sessions, refuse the PIN, disappear or limit their sessions."""
 
 import ctypes
+import json
 import multiprocessing
 import shutil
 import subprocess
+import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from local_cluster import MODULE, TOKEN_OPTIONS
+from local_cluster import MODULE, TEST_TIMEOUT_S, TOKEN_OPTIONS, wait_until
+from payment_lists import write_list
 
 import wulan
 
@@ -115,3 +118,36 @@ def test_a_lookup_raises_the_failure_of_its_token(network, token):
     token.library.close_all_sessions()
     with pytest.raises(wulan.SignerError, match="PIN"):
         client.look_up(request_id)
+
+
+@pytest.fixture
+def slow_key_path(network, token, tmp_path, monkeypatch):
+    """An enrolled key whose calls outside the main thread outlast a command's wait for its tasks."""
+    path = network.enrol_token_key(0, tmp_path / f"{tmp_path.name}.key")
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"module": str(token.path)}))
+    monkeypatch.setenv("SLOW_CALL_MS", "1500")
+    monkeypatch.setenv("SLOW_CALL_MARKER", str(tmp_path / "marker"))
+    return path
+
+
+def test_a_command_exits_only_after_its_calls_of_the_token(network, slow_key_path, tmp_path):
+    path = tmp_path / "payments.csv"
+    write_list(path, "exit", "from,to,amount\n0-1,1-1,1\n")
+    command = network.create_command("transfer", "--file", path, key_path=slow_key_path)
+    with subprocess.Popen(command) as process:
+        wait_until((tmp_path / "marker").exists)
+        process.terminate()
+    # On a slow machine, the row is paid before the signal arrives.
+    assert process.returncode in (0, 5)
+
+
+def test_python_exits_only_after_its_calls_of_the_token(network, slow_key_path, tmp_path):
+    script = f"""
+import os, threading, time, wulan
+cluster, key = wulan.read_cluster("{network.genesis_path}"), wulan.read_key("{slow_key_path}")
+client = wulan.Client(cluster, key)
+threading.Thread(target=client.sign_transfer, args=("0-1", "1-1", 1), daemon=True).start()
+while not os.path.exists("{tmp_path / "marker"}"):
+    time.sleep(0.01)
+"""
+    subprocess.run([sys.executable, "-c", script], check=True, timeout=TEST_TIMEOUT_S)

@@ -136,11 +136,12 @@ struct HomeArguments {
     home_directory: PathBuf,
 }
 
-fn run_on<T>(runtime: Runtime, command: impl Future<Output = Result<T>>) -> Result<T> {
+fn run_on<T>(runtime: Runtime, command: impl Future<Output = T>) -> T {
+    /// Lets the tasks close their token sessions.
+    const SHUTDOWN_TIMEOUT: std::time::Duration = std::time::Duration::from_millis(500);
     let result = runtime.block_on(command);
     // Dropping the runtime would wait for each name lookup, also that of a replica that was passed over.
-    // The workers must end first, since a PKCS#11 library frees its state at the exit.
-    runtime.shutdown_timeout(std::time::Duration::from_millis(500));
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
@@ -20,6 +21,9 @@ const SESSION_TIMEOUT: Duration = Duration::from_secs(10);
 const SESSION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// Further idle sessions of one key are closed, so that other processes can open theirs.
 const MAX_IDLE_SESSIONS: usize = 4;
+
+/// How long the exit of the process waits for the calls of one module.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// By process id and path. The child of a fork must not use its parent's sessions.
 static MODULES: Mutex<BTreeMap<(u32, PathBuf), &'static Module>> = Mutex::new(BTreeMap::new());
@@ -47,8 +51,22 @@ pub(crate) struct Module {
     initializer: RwLock<Initializer>,
     /// Whether this crate has initialised the library, here or before a fork, and not finalised it since.
     has_own_initialization: AtomicBool,
+    exit_handler: Once,
+    is_stopped: AtomicBool,
     idle_sessions: Mutex<Vec<KeySession>>,
     session_released: Condvar,
+}
+
+/// Waits for the calls in progress, and blocks later ones for good. Other threads run on during the
+/// exit, while the libraries free their state.
+extern "C" fn stop_calls() {
+    // In the child of a fork, a thread of the parent may hold the lock.
+    let Some(modules) = MODULES.try_lock_for(EXIT_TIMEOUT) else { return };
+    for module in modules.values().filter(|module| module.process_id == std::process::id()) {
+        if !module.is_stopped.swap(true, Relaxed) {
+            std::mem::forget(module.initializer.try_write_for(EXIT_TIMEOUT));
+        }
+    }
 }
 
 impl Module {
@@ -67,10 +85,20 @@ impl Module {
             process_id: key.0,
             initializer: Initializer::Nobody.into(),
             has_own_initialization: is_inherited.into(),
+            exit_handler: Once::new(),
+            is_stopped: false.into(),
             idle_sessions: Mutex::default(),
             session_released: Condvar::new(),
         };
         Ok(MODULES.lock().entry(key).or_insert_with(|| Box::leak(module.into())))
+    }
+
+    /// Call it after a signature: exit handlers run in reverse order, and a library may register its
+    /// own only when it is used.
+    #[allow(unsafe_code)]
+    pub fn register_exit_handler(&self) {
+        // SAFETY: `stop_calls` uses only static data, and does not exit.
+        self.exit_handler.call_once(|| _ = unsafe { libc::atexit(stop_calls) });
     }
 
     /// Runs `call`. If that finds no token, it initialises the module again and repeats it, because

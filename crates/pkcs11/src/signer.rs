@@ -25,6 +25,7 @@ impl TokenSigner {
         })?;
         let signer = Self { token, public_key };
         signer.sign_digest(&Digest::default())?;
+        signer.token.module.register_exit_handler();
         Ok(signer)
     }
 

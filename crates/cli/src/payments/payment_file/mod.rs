@@ -4,7 +4,6 @@ mod report;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -22,7 +21,6 @@ use crate::terminal::{Terminal, TerminalArguments};
 
 /// The threads that send requests and verify receipts.
 const WORKER_COUNT: usize = 4;
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_millis(500);
 
 #[derive(Args)]
 #[command(next_help_heading = "Many payments")]
@@ -223,8 +221,5 @@ pub fn run_file_transfer(
     };
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(WORKER_COUNT).enable_all().build()?;
-    let result = runtime.block_on(pay_file);
-    // A token may still be signing requests that will not be sent.
-    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
-    result.or_else(|error| report::print_failure(error, context, printer))
+    crate::run_on(runtime, pay_file).or_else(|error| report::print_failure(error, context, printer))
 }
