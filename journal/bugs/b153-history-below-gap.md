@@ -67,15 +67,17 @@ A model that checked the known issues ran two sources in turns, and 16 to 99 blo
 After an unproven block it tries the heights that it had skipped above it, and each later pass stops at the highest, so all sources vouch for the same one.
 `answers_of_sources_that_run_in_turns_add_up` shows it.
 
+## Descendants
+
+A member that vouches for a block also vouches for its ancestors. The fill now follows the parent digests through its kept answers, and counts the union.
+`members_that_vouch_for_a_descendant_also_vouch_for_its_ancestor` shows it.
+
 ## What remains
 
 A block stays uncopied if all of this holds: keys have changed since it, its child is lost, no peak, segment id or key change proves it, and at most f members vouch for it.
 It stays on its sources, the member reports the gap, and its fault margin is one lower. No forgery is accepted.
 
-**Fixable, and not fixed.** The fill weighs one height at a time, so it misses evidence that is spread out:
-
-- A member that vouches for an unproven block also vouches for its ancestors. Members that vouch at different heights of one chain could together be f + 1. `members_that_vouch_for_a_child_also_vouch_for_its_parent` is expected to fail.
-- A header proves its parent even if its own batches are lost, but the fill uses only the headers of stored blocks and key changes.
+**Fixable, and not fixed.** A header proves its parent even if no source has its batches, but the fill keeps only the headers of complete blocks. `agreed_header_without_its_batches_proves_its_parent` is expected to fail.
 
 **Impossible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.
 They can present a forged block with exactly the same evidence, so no rule can accept the one and refuse the other.

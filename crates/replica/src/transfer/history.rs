@@ -41,32 +41,42 @@ struct Window {
 }
 
 impl Window {
-    /// Returns whether f + 1 members vouch for the header under their current keys, each by an
-    /// answer or by a signature in any source's certificate.
-    fn is_confirmed(
-        &self,
-        context: &Context,
-        certificate: &BlockCertificate,
-        earlier_answers: Option<&Tally<BlockCertificate>>,
-    ) -> bool {
-        let (generations, committee) = (&context.generations, context.get_committee());
-        let mut members = certificate.list_current_signers(committee);
-        let answers = self
-            .confirmations
-            .iter()
-            .chain(earlier_answers)
-            .flat_map(|own| own.list_statements(generations));
-        for (sender, answer) in answers.filter(|(_, own)| own.header == certificate.header) {
-            members = members.unite(answer.list_current_signers(committee));
-            members.insert(sender);
-        }
-        members.get_count() >= committee.get_threshold(Threshold::PeerProgress)
-    }
-
     fn list_answered_peers(&self, context: &Context) -> ReplicaSet {
         let senders = self.confirmations.as_ref().map(|own| own.get_members(&context.generations));
         self.denying_peers.unite(senders.unwrap_or_default())
     }
+}
+
+/// Returns whether f + 1 members vouch for the header or a descendant under their current keys,
+/// each by one of the `answers` or by a signature in any source's certificate.
+fn is_confirmed(
+    context: &Context,
+    certificate: &BlockCertificate,
+    answers: &BTreeMap<Height, Tally<BlockCertificate>>,
+    mut current_answers: Option<&Tally<BlockCertificate>>,
+) -> bool {
+    let (generations, committee) = (&context.generations, context.get_committee());
+    let (header, mut members) = (&certificate.header, certificate.list_current_signers(committee));
+    let mut parents = BTreeSet::new();
+    for height in header.height.. {
+        let tallies = answers.get(&height).into_iter().chain(current_answers.take());
+        let mut digests = BTreeSet::new();
+        for (sender, answer) in tallies.flat_map(|own| own.list_statements(generations)) {
+            let is_descendant = parents.contains(&answer.header.parent);
+            if is_descendant || (height == header.height && answer.header == *header) {
+                members = members.unite(answer.list_current_signers(committee));
+                members.insert(sender);
+                digests.insert(answer.header.compute_digest(&committee.cluster_id));
+            }
+        }
+        if height == header.height {
+            digests.insert(header.compute_digest(&committee.cluster_id));
+        } else if digests.is_empty() {
+            break;
+        }
+        parents = digests;
+    }
+    members.get_count() >= committee.get_threshold(Threshold::PeerProgress)
 }
 
 /// Lists the next heights from `height` on whose header digests the replica has without any block:
@@ -155,7 +165,12 @@ impl HistoryFill {
             let certificate = &block.metadata.certificate;
             let digest = certificate.header.compute_digest(&context.get_committee().cluster_id);
             block.is_confirmed = list_digests(height).any(|agreed| agreed == (height, digest))
-                || window.is_confirmed(context, certificate, self.earlier_answers.get(&height));
+                || is_confirmed(
+                    context,
+                    certificate,
+                    &self.earlier_answers,
+                    window.confirmations.as_ref(),
+                );
             Some(block)
         };
         let blocks: Vec<_> = window.heights.clone().rev().map_while(take_complete).collect();

@@ -2,8 +2,8 @@ use std::sync::Arc;
 
 use wulan_types::testing::TestCluster;
 use wulan_types::{
-    BankId, BlockHeader, CertifiedChange, Identity, KeyChange, KeyHistory, MemberChange, PublicKey,
-    ReplicaId, compute_summary_digest,
+    BankId, BatchId, BlockHeader, CertifiedChange, Identity, KeyChange, KeyHistory, MemberChange,
+    PublicKey, ReplicaId, compute_summary_digest,
 };
 
 use super::*;
@@ -22,6 +22,8 @@ struct Fixture {
     fill: HistoryFill,
     change: KeyChange,
     segment_end: Option<(Height, Digest)>,
+    /// Those of the next answer. No source supplies them.
+    batches: Vec<BatchId>,
 }
 
 impl Fixture {
@@ -35,8 +37,14 @@ impl Fixture {
         });
         let change = KeyChange { number: 1, closed_day_count: 0, members: members.into() };
         let (context, fill) = (create_context(), HistoryFill::default());
-        let mut fixture =
-            Self { cluster, context, fill, change: change.clone(), segment_end: None };
+        let mut fixture = Self {
+            cluster,
+            context,
+            fill,
+            change: change.clone(),
+            segment_end: None,
+            batches: Vec::new(),
+        };
         let certificate = fixture.certify_header(fixture.create_header(CHANGE_HEIGHT), 1);
         let mut history = KeyHistory::clone(&fixture.context.key_history);
         let record_digest = Digest::default();
@@ -92,7 +100,7 @@ impl Fixture {
         let response = TransferResponse::Metadata(vec![BlockMetadata {
             certificate,
             cut: Default::default(),
-            batches: Vec::new(),
+            batches: std::mem::take(&mut self.batches),
             net_positions: Vec::new(),
             commitments: None,
             results: Some(results),
@@ -188,19 +196,45 @@ fn answers_of_sources_that_run_in_turns_add_up() {
     }
 }
 
+#[test]
+fn members_that_vouch_for_a_descendant_also_vouch_for_its_ancestor() {
+    for (is_linked, distance) in [(true, 1), (true, 3), (false, 1), (false, 3)] {
+        let mut fixture = Fixture::new();
+        let mut headers = vec![fixture.create_header(400)];
+        for height in 401..=400 + distance {
+            let parent = fixture.compute_digest(headers.last().unwrap());
+            headers.push(BlockHeader { parent, ..fixture.create_header(height) });
+        }
+        headers[0].ledger_time = is_linked.into();
+        // Only the last descendant has the signer 3.
+        for (header, signer) in headers[1..].iter().rev().zip([3, 1, 1]) {
+            fixture.start_confirmation(header.height);
+            let certificate = fixture.certify_header(header.clone(), signer);
+            assert_eq!(fixture.send_answer(1, certificate), Some(false));
+        }
+        fixture.start_confirmation(400);
+        let certificate = fixture.certify_header(headers[0].clone(), 4);
+        assert_eq!(fixture.send_answer(2, certificate), Some(is_linked), "distance {distance}");
+    }
+}
+
 /// B153 is open for this case.
 #[test]
-#[should_panic(expected = "the vouchers of the child do not count")]
-fn members_that_vouch_for_a_child_also_vouch_for_its_parent() {
+#[should_panic(expected = "the child's header does not count")]
+fn agreed_header_without_its_batches_proves_its_parent() {
     let mut fixture = Fixture::new();
     let header = fixture.create_header(400);
-    let child =
-        BlockHeader { parent: fixture.compute_digest(&header), ..fixture.create_header(401) };
-    fixture.start_confirmation(401);
-    assert_eq!(fixture.send_answer(1, fixture.certify_header(child, 3)), Some(false));
-    fixture.start_confirmation(400);
-    let is_confirmed = fixture.send_answer(2, fixture.certify_header(header, 4));
-    assert_eq!(is_confirmed, Some(true), "the vouchers of the child do not count");
+    fixture.batches = vec![BatchId { lane: 1, position: 1, digest: Digest::default() }];
+    let child = BlockHeader {
+        parent: fixture.compute_digest(&header),
+        summary_digest: compute_summary_digest(&fixture.batches, &[], None),
+        ..fixture.create_header(401)
+    };
+    fixture.segment_end = Some((401, fixture.compute_digest(&child)));
+    fixture.fill.open_window(&mut fixture.context, 401..=401, None);
+    assert_eq!(fixture.send_answer(1, fixture.certify_header(child, 1)), None);
+    assert!(fixture.fill.downloader.get_block_mut(401).is_some());
+    assert!(fixture.is_header_agreed(header), "the child's header does not count");
 }
 
 #[test]
