@@ -190,7 +190,8 @@ pub enum TransferRequest {
     Batches(Vec<(Height, BatchId)>),
     Payloads(Vec<PayloadKey>),
     SnapshotCertificate,
-    /// A piece of a chunk. A response of less than `max_bytes` ends the chunk.
+    /// A piece of a chunk. A response of less than `max_bytes` ends the chunk. The one with the
+    /// highest index is the encoded [`BlockResults`] of block `height`.
     Chunk {
         height: Height,
         index: u32,
@@ -217,6 +218,9 @@ impl TransferRequest {
             }
             Self::Batches(ids) => ids.iter().any(|&(height, _)| height < watermark),
             Self::Payloads(keys) => keys.iter().any(|key| key.height < watermark),
+            Self::Chunk { height, index: crate::transfer::RESULTS_CHUNK_INDEX, .. } => {
+                *height < watermark
+            }
             Self::SnapshotCertificate | Self::Chunk { .. } | Self::SnapshotLease { .. } => false,
         }
     }
@@ -255,7 +259,7 @@ pub struct BlockMetadata {
     pub batches: Vec<BatchId>,
     pub net_positions: Vec<i128>,
     pub commitments: Option<wulan_types::BlockCommitments>,
-    /// For a replica that stores the block without executing it.
+    /// For a replica that stores the block without executing it, unless they exceed a message.
     pub results: Option<BlockResults>,
 }
 

@@ -8,6 +8,7 @@ use wulan_types::{
     Batch, Block, BlockCertificate, BlockCommitments, Committee, Entry, Height, ReplicaId, Signable,
 };
 
+use super::large_results::ResultPieces;
 use crate::BlockMetadata;
 use crate::transfer::get_digest_prefix;
 
@@ -29,13 +30,15 @@ pub(crate) struct DownloadedBlock {
     pub(super) is_confirmed: bool,
     /// One for each of the batches of the block.
     pub(super) states: Vec<BatchState>,
+    /// While the results that the metadata has omitted are being fetched from `source`.
+    pub(super) result_pieces: Option<ResultPieces>,
 }
 
 impl DownloadedBlock {
     pub fn is_complete(&self) -> bool {
-        self.states
-            .iter()
-            .all(|state| matches!(state, BatchState::Skipped | BatchState::Received(_)))
+        let is_present =
+            |state: &BatchState| matches!(state, BatchState::Skipped | BatchState::Received(_));
+        self.result_pieces.is_none() && self.states.iter().all(is_present)
     }
 
     pub fn list_batches(&self) -> impl Iterator<Item = &Arc<Batch>> {

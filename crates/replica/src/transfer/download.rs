@@ -10,6 +10,7 @@ use wulan_types::{
 };
 
 use super::block::{BatchState, DownloadedBlock};
+use super::large_results::{ResultPieces, may_omit_results};
 use super::requests::{choose_peer, remove_unresponsive_peers, send_request};
 use super::tags::{BlockTag, FetchKind, FetchTag, Purpose};
 use super::{HeaderChain, MAX_ITEM_COUNT, estimate_compact_bytes};
@@ -163,7 +164,24 @@ impl Downloader {
             let end_height = heights.start() + MAX_BLOCK_COUNT as Height;
             self.prefetch_metadata(context, first_height..end_height, get_height);
         }
+        self.request_results(context);
         self.request_batches(context, *heights.start());
+    }
+
+    /// Asks for the next piece of the highest block that lacks its results.
+    fn request_results(&self, context: &mut Context) {
+        let blocks = self.blocks.values().rev().take_while(|_| self.needs_results());
+        let mut incomplete = blocks.filter_map(|own| Some((own, own.result_pieces.as_ref()?)));
+        if let Some((block, pieces)) = incomplete.next()
+            && self.list_pending(context, |tag| matches!(tag, BlockTag::Results(..))).is_empty()
+            && let Some(peer) =
+                choose_peer(context, self.get_kind(), [block.source].into_iter().collect())
+        {
+            let header = &block.metadata.certificate.header;
+            let tag = BlockTag::Results(header.height, pieces.get_offset());
+            let request = pieces.create_request(header);
+            send_request(context, peer, request, FetchTag::Blocks(self.purpose, tag), 0);
+        }
     }
 
     /// Asks further peers for the metadata that follows the first request for `heights`. One
@@ -310,7 +328,7 @@ impl Downloader {
         }
     }
 
-    /// Returns the bytes of the batches that `response` added. Batches that satisfy `is_in_mempool`
+    /// Returns the bytes of the batches or results that `response` added. Batches that satisfy `is_in_mempool`
     /// are not fetched.
     pub fn handle_response(
         &mut self,
@@ -320,7 +338,7 @@ impl Downloader {
         response: TransferResponse,
         is_in_mempool: impl Fn(&BatchId) -> bool,
     ) -> usize {
-        let bytes_before = self.buffered_bytes;
+        let (bytes_before, mut result_bytes) = (self.buffered_bytes, 0);
         let is_busy = matches!(response, TransferResponse::Busy);
         let is_useful = match (&tag, response) {
             (&BlockTag::Headers(last_height), TransferResponse::Headers(headers)) => {
@@ -340,7 +358,8 @@ impl Downloader {
                         header.height == *height
                             && (self.find_change_height(context, *height).is_none()
                                 || self.header_chain.verify_header(context, header))
-                            && metadata.results.is_some() == self.needs_results()
+                            && (metadata.results.is_some() == self.needs_results()
+                                || (self.needs_results() && may_omit_results(header)))
                             && verify_metadata(context.get_committee(), metadata)
                     },
                 );
@@ -350,6 +369,11 @@ impl Downloader {
                     self.add_metadata(from, height, metadata, &is_in_mempool)
                 });
                 is_useful
+            }
+            (&BlockTag::Results(height, offset), TransferResponse::Chunk(piece)) => {
+                let is_added = self.add_result_piece(from, height, offset, &piece);
+                result_bytes = if is_added == Some(true) { piece.len() } else { 0 };
+                is_added != Some(false)
             }
             (BlockTag::Batches(items), TransferResponse::Batches(batches)) => {
                 items
@@ -374,7 +398,26 @@ impl Downloader {
             true => context.fetches.record_busy(context.now, self.get_kind(), from),
             false => context.fetches.record_result(context.now, self.get_kind(), from, is_useful),
         }
-        self.buffered_bytes - bytes_before
+        self.buffered_bytes.saturating_sub(bytes_before) + result_bytes
+    }
+
+    /// Returns `None` if the piece is not the next one, and false if the results are malformed.
+    fn add_result_piece(
+        &mut self,
+        from: ReplicaId,
+        height: Height,
+        offset: usize,
+        piece: &[u8],
+    ) -> Option<bool> {
+        let block = self.blocks.get_mut(&height).filter(|own| own.source == from)?;
+        let pieces = block.result_pieces.as_mut().filter(|own| own.get_offset() == offset)?;
+        let Ok(results) = pieces.add_piece(&block.metadata.certificate.header, piece) else {
+            self.take_block(height);
+            return Some(false);
+        };
+        block.result_pieces.take_if(|_| results.is_some());
+        block.metadata.results = results;
+        Some(true)
     }
 
     fn add_metadata(
@@ -389,11 +432,13 @@ impl Downloader {
             .iter()
             .map(|id| if is_in_mempool(id) { BatchState::Skipped } else { BatchState::Missing })
             .collect();
+        let lacks_results = self.needs_results() && metadata.results.is_none();
         self.blocks.entry(height).or_insert(DownloadedBlock {
             metadata,
             source,
             is_confirmed: false,
             states,
+            result_pieces: lacks_results.then(ResultPieces::default),
         });
     }
 

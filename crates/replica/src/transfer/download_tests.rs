@@ -96,27 +96,66 @@ fn request_for_a_pruned_block_gets_a_job_for_the_archive() {
     }
 }
 
-/// Known issue B921. One cut may hold the windows of all lanes, and a gap at that block stays unfilled.
+/// One cut may hold the windows of all lanes.
 #[test]
-#[should_panic(expected = "exceeds a message")]
-fn metadata_of_the_largest_block_fits_a_message() {
-    use wulan_types::{AccountId, BankId, BlockCertificate, Entry, Operation, Outcome, Request};
+fn results_of_the_largest_block_arrive_in_messages_that_fit_a_link() {
+    use wulan_storage::{Recovery, StorageConfig};
+    use wulan_types::{
+        AccountId, BankId, BlockCertificate, Entry, Operation, Outcome, Record, Request,
+    };
+
+    use super::FetchTag;
     const MAX_MESSAGE_BYTES: usize = 16 << 20;
-    let signer = wulan_types::testing::TestCluster::new(4).create_signer("terminal", 0, 0);
+    let cluster = TestCluster::new(10);
+    let signer = cluster.create_signer("terminal", 0, 0);
     let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
     let request = Request::sign(&*signer, &Default::default(), 1, read, b"").unwrap();
-    let [empty_bytes, single_bytes] = [0, 1].map(|count| {
-        let entries = vec![Entry::new(&request, Outcome::Balance(0)); count];
-        let block = wulan_types::testing::create_bare_block(1, entries);
-        let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
-        let metadata = super::responses::create_metadata(&block, certificate, true);
-        borsh::object_length(&metadata).unwrap()
-    });
     let window_bytes = wulan_mempool::MempoolConfig::default().cluster_window_bytes;
     let request_count = window_bytes / (request.get_bytes().len() + size_of::<Request>());
-    let byte_count = request_count * (single_bytes - empty_bytes);
+    let entries =
+        (0..request_count).map(|index| Entry::new(&request, Outcome::Balance(index as _)));
+    let mut block = wulan_types::testing::create_bare_block(1, entries.collect());
+    block.header.cut_digest = block.cut.compute_digest();
+    block.header.summary_digest =
+        wulan_types::compute_summary_digest(&[], &block.net_positions, None);
+    let header = block.header.clone();
+    let sign_as = |id| (id, cluster.create_keyring(id).sign_value(header.clone()).signature);
+    let certificate = BlockCertificate { signatures: (0..4).map(sign_as).collect(), header };
+    let expected = wulan_types::encode(&super::responses::create_results(&block));
+    assert!(expected.len() > MAX_MESSAGE_BYTES);
+
+    let (directory, config) = (tempfile::tempdir().unwrap(), StorageConfig::default());
+    let config = StorageConfig { log_file_bytes: 1 << 20, ..config };
+    let recovery =
+        Recovery::open_directory(directory.path(), Digest::default(), 1, config).unwrap();
+    let store = recovery.get_store();
+    let log = recovery.start_log(Box::new(drop)).unwrap();
+    log.append(vec![Record::Block(block.into()), Record::Certificate(certificate)]);
+
+    let (mut context, mut downloader) = (create_context(), Downloader::new(Purpose::History));
+    for _ in 0..8 {
+        downloader.send_requests(&mut context, 1..=1, |_| 1);
+        for action in Vec::from_iter(context.actions.drain(..)) {
+            let Action::Send {
+                to: Recipients::One(peer),
+                message: PeerMessage::TransferRequest { id, request },
+            } = action
+            else {
+                continue;
+            };
+            let (response, _) = super::read_response(&*store, &Default::default(), (0, 0), request);
+            let message = PeerMessage::TransferResponse { id, response: response.clone() };
+            let byte_count = borsh::object_length(&message).unwrap();
+            assert!(byte_count <= MAX_MESSAGE_BYTES, "a message has {byte_count} bytes");
+            if let Some((FetchTag::Blocks(_, tag), is_late)) =
+                super::take_request(&mut context, peer, id, &response)
+            {
+                downloader.handle_response(&mut context, peer, (tag, is_late), response, |_| false);
+            }
+        }
+    }
+    let block = downloader.take_block(1).unwrap();
     assert!(
-        byte_count <= MAX_MESSAGE_BYTES,
-        "the metadata of {request_count} requests, {byte_count} bytes, exceeds a message"
+        block.is_complete() && wulan_types::encode(&block.metadata.results.unwrap()) == expected
     );
 }

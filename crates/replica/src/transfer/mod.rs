@@ -7,6 +7,7 @@ mod download;
 pub(crate) mod download_tests;
 mod header_chain;
 mod history;
+mod large_results;
 mod missing_payload;
 mod payloads;
 #[cfg(test)]
@@ -25,6 +26,7 @@ pub(crate) use block::{FillResult, store_blocks};
 pub(crate) use download::Downloader;
 pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;
+pub(crate) use large_results::RESULTS_CHUNK_INDEX;
 pub(crate) use missing_payload::{FetchedPayload, MissingPayload};
 pub(crate) use payloads::{FetchPolicy, FinishedFetch, PayloadFetcher};
 pub(crate) use requests::{take_expired_requests, take_request};

@@ -6,6 +6,7 @@ use wulan_storage::Store;
 use wulan_storage::history::ReadError;
 use wulan_types::{Batch, Block, BlockCertificate, NO_REPLICA, NodeId, Payload, ReplicaId};
 
+use super::large_results::{RESULTS_CHUNK_INDEX, fit_metadata, read_result_piece};
 use crate::history::recent::RecentBlocks;
 use crate::transfer::{MAX_HEADER_COUNT, MAX_ITEM_COUNT, MAX_PAYLOAD_COUNT, get_digest_prefix};
 use crate::{BlockMetadata, BlockResults, PayloadKey, TransferRequest, TransferResponse};
@@ -21,12 +22,8 @@ const SKIPPED_REQUEST_BYTES: usize = 8;
 /// A piece of a chunk, or a compact form, costs at least this fraction of the bytes read for it.
 const READ_COST_DIVISOR: usize = 4;
 
-pub(crate) fn create_metadata(
-    block: &Block,
-    certificate: BlockCertificate,
-    with_results: bool,
-) -> BlockMetadata {
-    let results = with_results.then(|| BlockResults {
+pub(super) fn create_results(block: &Block) -> BlockResults {
+    BlockResults {
         outcomes: block
             .entries
             .iter()
@@ -38,14 +35,21 @@ pub(crate) fn create_metadata(
             .map(|(index, entry)| (index, entry.clone()))
             .collect(),
         decision: block.decision.clone(),
-    });
+    }
+}
+
+pub(crate) fn create_metadata(
+    block: &Block,
+    certificate: BlockCertificate,
+    with_results: bool,
+) -> BlockMetadata {
     BlockMetadata {
         certificate,
         cut: block.cut.clone(),
         batches: block.batches.clone(),
         net_positions: block.net_positions.clone(),
         commitments: block.commitments.clone(),
-        results,
+        results: with_results.then(|| create_results(block)),
     }
 }
 
@@ -111,7 +115,7 @@ pub(crate) fn read_response(
 ) -> (TransferResponse, usize) {
     match request {
         TransferRequest::Metadata { first_height, count, with_results } => {
-            let (metadata_list, byte_count) = read_prefix(
+            let (mut metadata_list, byte_count) = read_prefix(
                 (first_height..first_height.saturating_add(count.into())).take(MAX_ITEM_COUNT),
                 |height| {
                     let (block, certificate) = store.read_block(height).ok()?;
@@ -121,6 +125,7 @@ pub(crate) fn read_response(
                     ))
                 },
             );
+            fit_metadata(&mut metadata_list);
             (TransferResponse::Metadata(metadata_list), byte_count)
         }
         TransferRequest::Headers { first_height, last_height } => {
@@ -149,6 +154,12 @@ pub(crate) fn read_response(
             let (payloads, byte_count) =
                 read_prefix(keys.iter().take(MAX_PAYLOAD_COUNT), read_item);
             (TransferResponse::Payloads(payloads), byte_count)
+        }
+        TransferRequest::Chunk { height, index: RESULTS_CHUNK_INDEX, offset, max_bytes } => {
+            store.read_block_only(height).map_or((TransferResponse::Unavailable, 0), |block| {
+                let piece = read_result_piece(&block, offset, max_bytes);
+                (TransferResponse::Chunk(piece), estimate_read_bytes(&block) / READ_COST_DIVISOR)
+            })
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
             store.lease_snapshot(node, height);

@@ -58,6 +58,8 @@ pub(crate) enum BlockTag {
         first_height: Height,
         count: usize,
     },
+    /// A piece of the results of this height, at this offset.
+    Results(Height, usize),
     /// Heights, with indexes into their lists of batches.
     Batches(Vec<(Height, usize)>),
 }
