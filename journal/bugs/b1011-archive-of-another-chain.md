@@ -6,10 +6,10 @@
 
 **Cause.** The inventory and an attestation name only heights, and the archives had those heights from the abandoned chain.
 
-**Fix.** Before each upload and repair, the archive compares the highest header that it shares with the sealed segments. While they differ, it attests, serves and stores nothing, and its error names the height.
+**Fix.** Before each upload and repair, the archive compares the highest header that it shares with the sealed segments. After a difference its blocks are [disputed](b1081-joined-and-inherited-archives.md), and attested only once they are proven or replaced.
 
-**Rejected.** Replacing the old blocks, which have receipts too.
+**Rejected.** The first fix stopped the whole archive, since the old blocks have receipts too. That caused B1081. They now stay in `damaged/`.
 
 **Cost and limits.** One read of a table for each new segment. The difference shows only once the first new segment is sealed.
 
-**Test.** `archive_of_a_rolled_back_chain_attests_and_replaces_nothing`.
+**Test.** `archive_of_a_rolled_back_chain_attests_the_new_blocks_only_once_it_has_them`.

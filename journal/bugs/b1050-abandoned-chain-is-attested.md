@@ -6,8 +6,13 @@
 
 **Cause.** The fix of B1011 kept the divergence only in memory, and compared only with retained blocks. Nothing compared a segment's parent with the previous segment.
 
-**Fix.** The inventory records the divergence, until that height is gone from the archive or matches the data directory. Each inspection also compares a proven segment with both neighbours. While the record exists, only `audit` of the offline commands reads the home's archive, so `find-payment` reports pruned heights as missing.
+**Fix.** The inventory records the [disputed heights](b1081-joined-and-inherited-archives.md), and each inspection compares a proven segment with both neighbours. The first fix withdrew the whole archive, which caused B1081.
 
-**Cost and limits.** Each inspection reads two more footers and tables. An archive that was stopped until pruning had passed its end notices only once it has the next segment, and serves its blocks until then.
+An archive that was stopped until pruning had passed its end shares no height with the data directory. It is compared with the peaks of the first retained block, also by the offline commands, and so is each segment above a gap.
 
-**Tests.** `divergence_outlasts_pruning_and_a_restart`, `segments_of_two_chains_are_not_attested` and `test_search_ignores_the_archive_of_an_abandoned_chain`.
+**Cost.** Each inspection reads two more footers and tables, and above a gap two blocks.
+
+**What cannot be fixed.** If no such peak ends among the abandoned blocks, the archive and the data directory hold exactly what they would if the archive were correct and only stopped. The archive then serves those blocks until a peer
+supplies the next segment, which its first repair asks for. Withholding them would hide the blocks below every real gap, and those of every stopped archive from `find-payment`.
+
+**Tests.** `forks::*` in the archive's tests. `stopped_archive_supplies_no_abandoned_block_below_a_gap` is expected to fail.

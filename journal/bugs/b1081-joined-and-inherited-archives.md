@@ -2,17 +2,25 @@
 
 **Found by** a model that tested these fixes and had not written them.
 
-## B1081: the upgrade stops archives that join two chains (open)
+## B1081: the upgrade stopped archives that join two chains
 
 **Symptom.** Under 0.5.0 a consortium continued from old copies and kept its archives. After the upgrade and a scrub all four were unavailable, also for the real blocks after the abandoned ones. The files stayed intact.
 
-**Cause.** The fix of B1050 records one diverged height, and withdraws the whole archive. The archive cannot tell where the abandoned chain begins. That fix stays, since without it `find-payment` denies settled payments.
+**Cause.** The fixes of B1011 and B1050 recorded one diverged height, and withdrew the whole archive.
 
-**Meanwhile.** New archives with copies of the real segments, from below and above the abandoned ones, serve the later payments again.
+**Fix.** A difference now disputes only the heights from the last matching peak of the later block up to that difference. A certificate proves nothing there, so they fall under the rule for retired keys: a later block proves a segment,
+or refutes it, and the repair replaces it from the data directory or from peers. The replaced files stay in `damaged/`. Until then a disputed segment reads as a gap, for the replica, for peers and for the offline commands.
 
-**Test.** `joined_archive_attests_the_continued_chain`, expected to fail. No fix was tried.
+**Rejected.** Refusing its reads as `busy`: a peer would drop the whole archive from its pass. Accepting what f + 1 archives have: all of them may have the abandoned blocks.
 
-## B1082: a lost inherited segment was not repaired (partly fixed)
+**Cost.** If no member has the ledger's blocks, the fault margin falls and pruning waits until a quorum excludes them. That is true, since 0.5.0 pruned them without a copy. The inventory has two new fields, which 0.5.0 ignores.
+
+**What cannot be fixed.** The real blocks between the last matching peak and the fork are disputed too. Take two histories that fork at different heights of that range, and have the same archived abandoned chain. The continued blocks up to
+the joint are gone, and later blocks commit to that range only by hashes that include them. So the archive cannot tell the histories apart, and serving one of those blocks would be wrong in one of them. Only the operator knows the copies' last block, and can restore the earlier segments.
+
+**Tests.** `forks::*` in the archive's tests, and `test_search_ignores_the_archive_of_an_abandoned_chain`. `joined_archive_serves_the_real_blocks_that_no_peak_proves` is expected to fail.
+
+## B1082: a lost inherited segment was not repaired
 
 **Symptom.** An archive lost all files of a segment that 0.5.0 had stored below a gap and a key change. It stayed `missing`, although three peers had it.
 
@@ -20,9 +28,9 @@
 
 **Fix.** If nothing proves the lost heights, and they and the next own segment are inherited, that segment's parent digest selects the peers' blocks. They stay inherited, so they prove no other block.
 
-**Limits.** The last segment below a gap has no child, and still is not repaired. The same holds if all three files remain with damaged footers, or if the lost heights exceed the largest segment.
+Without a child, or with damaged footers, the header that [f + 1 peers have](b830-retired-key-forges-archive.md#below-a-gap) selects them.
 
-**Tests.** `lost_inherited_segment_is_repaired_only_with_the_ancestors_of_its_child`, and `lost_inherited_segment_without_a_child_is_repaired`, expected to fail.
+**Tests.** `lost_inherited_segment_is_repaired_only_with_the_ancestors_of_its_child`, and `inherited_segment_without_a_child_is_repaired_after_the_loss_of_its_files_or_footers`.
 
 ## B1083: a statement of an abandoned chain was `verified`
 
@@ -30,14 +38,18 @@
 
 **Cause.** Only `find-payment` checked that record.
 
-**Fix.** `--home` omits a diverged archive, and a replay refuses one that `--archive` names. The cost is one read of `inventory.json`.
+**Fix.** Every offline command but `audit` reads the archive without its disputed segments.
 
 **Test.** `test_search_ignores_the_archive_of_an_abandoned_chain`.
 
-## B1084: a joined archive is complete after the upgrade (open)
+## B1084: a joined archive was complete after the upgrade
 
-**Symptom.** `find-payment` denies a settled payment until the scrub or `restore --verify` reaches the end of the abandoned chain.
+**Symptom.** `find-payment` denied a settled payment until the scrub or `restore --verify` reached the end of the abandoned chain.
 
-**Cause.** The heights of an inventory of 0.5.0 after the last key change count as proven, and only an inspection compares adjacent segments. A comparison at the start would make B1081 immediate.
+**Cause.** The heights of an inventory of 0.5.0 after the last key change counted as proven, and only an inspection compared adjacent segments.
 
-**Test.** `joined_archive_proves_no_abandoned_block_after_the_upgrade`, expected to fail. No fix was tried.
+**Fix.** The inventory records down to which height the segments have been compared. The process compares the rest at its start, from the top, and neither attests nor serves them until then. An offline command compares that rest itself, and the archive with the first retained block.
+
+**Cost.** About three reads of each segment, on 16 threads: once after the upgrade or the loss of the inventory, and in each offline command until then. For a copy of an archive of 0.5.0 that no process runs, that is every command.
+
+**Tests.** `joined_archive_supplies_no_abandoned_block_before_its_first_check`, and the test of B1081 on real processes.

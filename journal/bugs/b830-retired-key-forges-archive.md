@@ -12,10 +12,21 @@ The assembly ascends, so at a block without one it searches upwards for an ancho
 The inventory records the proven heights. Those of 0.5.0 up to the last key change are neither attested nor served to the replica until their footers are checked; a refuted segment is replaced.
 The same check follows when only a restore has shown a key change. The offline commands follow the children of such a block, and `find-payment` does not trust the index of an unproven segment.
 
-**Rejected.** Accepting what f + 1 archives serve, since one liar and one deceived archive are f + 1. Requiring current signers of each block, which would make old history unrestorable.
+**Rejected.** Taking what f + 1 archives serve for a proof, since one liar and one deceived archive are f + 1. Requiring current signers of each block, which would make old history unrestorable.
 
 **Cost.** A restore reads a `.blocks` file up to three times if no anchor is near. The first start reads about six ranges of each segment before the last key change.
-A real segment without a record of proof, with retired signers at its end and a gap above it, cannot be told from a forgery. It stays stored, but is `missing`, unless 0.5.0 had verified it (B1051).
 The inventory has a new field, which 0.5.0 ignores.
 
-**Tests.** `retired_keys::*` in the archive's tests. Of these, `restore_copies_a_real_segment_below_a_gap_and_a_key_change` is expected to fail.
+**Tests.** `retired_keys::*` in the archive's tests.
+
+## Below a gap
+
+No anchor leads to the blocks between the last peak and a gap, so a restore, or an archive without its inventory, at first refused them although every peer had them.
+It now accepts a segment if f + 1 peers have its last header, and no answering peer has another with a valid certificate. That is the rule of the replica's fill and of the clients.
+
+A correct member's archive then has the header. It is false only if 0.5.0 had deceived that archive, so the segment becomes [inherited](b1051-upgrade-hides-history-below-gap.md): it proves no other block, and a later proof can refute it.
+
+**Cost and limits.** One block from each peer for each such segment. A liar with retired keys can prevent the copy by another header, as it could not be told from the one correct archive beside a liar and a deceived one.
+
+**What cannot be fixed.** At most f archives may all be faulty and hold the retired keys, so a segment that only they have cannot be told from a forgery.
+`restore_copies_a_real_segment_below_a_gap_and_a_key_change_from_one_archive` is expected to fail.

@@ -20,6 +20,15 @@ const MAX_OPEN_SEGMENTS: usize = 64;
 /// A repair may add remittances to a segment, which its cached footers would hide.
 const MAX_OPEN_TIME: Duration = Duration::from_secs(5);
 
+/// Returns `None` for absent or damaged data. A transient failure implies nothing about the data:
+/// after one, a repair's new files could lack what the old ones hold.
+pub(crate) fn allow_loss<T>(result: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
+    match result {
+        Err(error @ ReadError::Unavailable { .. }) => Err(error),
+        result => Ok(result.ok()),
+    }
+}
+
 /// The segments of one archive. They may overlap. Calls block.
 pub trait SegmentCatalog: Send + Sync {
     /// Returns a segment with `height`, or else the first one above it.

@@ -1,96 +1,137 @@
-//! Notices an archive of another chain than the data directory's.
+//! Compares the archive with the data directory, and each segment with its ancestors.
 //!
-//! An attestation names only heights. If the consortium continues from old copies, new blocks get
-//! heights that the archives have. Their own blocks have receipts too, so none is replaced.
+//! An attestation names only heights, so a disputed segment is neither attested nor
+//! served until a later block proves it. The repair replaces it if a source has the ledger's blocks.
 
-use std::sync::Arc;
+use std::time::Instant;
 
-use anyhow::{Result, anyhow};
-use wulan_storage::history::{HistoryReader, ReadError, SegmentFile, SegmentReader};
+use anyhow::Result;
+use wulan_storage::history::{ReadError, Segment};
 use wulan_types::{Digest, Height};
 
-use super::Archiver;
-use super::state::create_set;
-use crate::{ArchiveReader, LocalHistory, SegmentCatalog};
+use super::state::{create_set, subtract_heights};
+use super::{Archiver, MONITOR_INTERVAL};
+use crate::remote::Service;
+use crate::{ArchiveStore, HeightSet, LocalHistory};
 
-fn read_digest(reader: &dyn HistoryReader, height: Height) -> Result<Option<Digest>, ReadError> {
-    Ok(reader.read_header_digests(height..=height)?.pop())
-}
+/// The heights that have been compared are served after each step of this many segments.
+const STEP_SEGMENT_COUNT: usize = 1_024;
 
 fn read_local_digest(local: &LocalHistory, height: Height) -> Option<Digest> {
     local.readers.iter().find_map(|reader| match height < local.watermark {
         true => Some(reader.read_block_only(height + 1).ok()?.header.parent),
-        false => read_digest(&**reader, height).ok()?,
+        false => reader.read_header_digests(height..=height).ok()?.pop(),
     })
 }
 
 impl Archiver {
-    /// Compares the highest header that both have, which covers all earlier ones. While they
-    /// differ it fails, and the archive attests, serves and stores nothing.
-    pub(super) fn compare_with_ledger(&self, local: &LocalHistory) -> Result<()> {
+    fn record_dispute(&self, heights: &HeightSet) {
+        for run in heights.iter() {
+            tracing::warn!(heights = ?run, "the archive may have blocks of an abandoned chain");
+            self.state.lock().record_dispute(run.clone());
+        }
+    }
+
+    fn select_view(&self, visible_heights: &HeightSet) -> ArchiveStore {
+        self.store.hide_heights(visible_heights.gaps(&(1..=Height::MAX)).collect())
+    }
+
+    /// Compares the highest header that both have, which covers all earlier ones. Without one, only
+    /// the peaks of the first retained block can show a difference.
+    pub(super) fn compare_with_ledger(&self, local: &LocalHistory) {
         let state = self.state.lock();
         let archived = &state.inventory.select_heights(|_| true) & &state.inventory.proven_heights;
         drop(state);
         let last_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
-        let common = &archived & &create_set(local.watermark.saturating_sub(1)..=last_height);
-        let header = common
-            .iter()
-            .rev()
-            .find_map(|run| Some((*run.end(), read_local_digest(local, *run.end())?)));
+        let pruned_height = local.watermark.saturating_sub(1);
+        let common = &archived & &create_set(pruned_height..=last_height);
+        let mut heights = common.iter().rev().map(|run| *run.end()).chain([pruned_height]);
+        let header = heights.find_map(|height| Some((height, read_local_digest(local, height)?)));
         let shared_header = *self.shared_header.lock();
-        if let Some((height, digest)) = header.filter(|own| Some(own.1) != shared_header) {
-            // The scrub handles an unreadable segment.
-            if let Some(archived_digest) = self.read_archived_digest(height) {
-                let is_shared = archived_digest == digest;
-                *self.shared_header.lock() = is_shared.then_some(digest);
-                if !is_shared {
-                    self.state.lock().inventory.diverged_height.get_or_insert(height);
-                }
-            }
-        }
-        // A shared header at another height says nothing about a chain that is joined to this one.
-        let diverged_height = self.state.lock().inventory.diverged_height;
-        let is_resolved = diverged_height.is_some_and(|height| {
-            let state = self.state.lock();
-            let is_archived = state.inventory.heights.contains_key(&height)
-                && state.inventory.proven_heights.contains(&height);
-            drop(state);
-            !is_archived
-                || read_local_digest(local, height)
-                    .is_some_and(|digest| Some(digest) == self.read_archived_digest(height))
-        });
-        let inventory = &mut self.state.lock().inventory;
-        inventory.diverged_height.take_if(|own| is_resolved && Some(*own) == diverged_height);
-        inventory.describe_divergence().map_or(Ok(()), |message| Err(anyhow!(message)))
-    }
-
-    fn read_archived_digest(&self, height: Height) -> Option<Digest> {
+        let Some((height, digest)) = header.filter(|own| Some(own.1) != shared_header) else {
+            return;
+        };
+        let read_block = || {
+            let height = height.max(local.watermark);
+            let mut results = local.readers.iter().map(|reader| reader.read_block_only(height));
+            results.next().unwrap_or(Err(ReadError::Missing { height }))
+        };
         let cluster_id = self.member.get_identity().cluster_id;
-        read_digest(&ArchiveReader::new(Arc::new(self.store.clone()), cluster_id), height).ok()?
+        match self.select_view(&archived).find_dispute(cluster_id, (height, digest), read_block) {
+            Ok(Some(heights)) => {
+                // The descendants of an abandoned block are abandoned too.
+                let last_height = archived.get(&height).map_or(height, |run| *run.end());
+                self.record_dispute(&create_set(*heights.start()..=last_height));
+            }
+            Ok(None) if archived.contains(&height) => *self.shared_header.lock() = Some(digest),
+            // The scrub handles an unreadable segment.
+            Ok(None) | Err(_) => {}
+        }
     }
 
-    /// Records a divergence if the proven segment that starts above `height` is no child of the
-    /// proven block at `height`. That shows two chains even when the data directory has pruned both.
-    pub(super) fn compare_adjacent_segments(&self, height: Height) {
+    /// Compares the proven `segment` with the proven ones below it, and the next one with it. That
+    /// shows two chains even when the data directory has pruned both.
+    pub(super) fn compare_adjacent_segments(&self, segment: Segment) {
         let state = self.state.lock();
         let archived = &state.inventory.select_heights(|_| true) & &state.list_anchored_heights();
         drop(state);
-        if !archived.contains(&height) || !archived.contains(&(height + 1)) {
+        if !archived.contains(&segment.last_height) {
             return;
         }
-        let open_reader = |height| {
-            let segment = self.store.known_segments.lock().select_segment(height)?;
-            let cluster_id = self.member.get_identity().cluster_id;
-            Some(SegmentReader::new(self.store.open_source(segment), cluster_id, segment))
+        let next = self.store.known_segments.lock().select_segment(segment.last_height + 1);
+        let next = next.filter(|own| archived.contains(&own.last_height));
+        let (view, cluster_id) =
+            (self.select_view(&archived), self.member.get_identity().cluster_id);
+        for child in [segment].into_iter().chain(next) {
+            let compare = || view.compare_with_ancestors(cluster_id, child);
+            let disputed = compare().or_else(|_| compare());
+            self.record_dispute(&disputed.into_iter().flatten().collect());
+        }
+    }
+
+    /// Compares the segments that the inventory does not record as compared, such as those of
+    /// release 0.5.0. It descends, so that no segment is served before all later ones are compared.
+    pub(super) fn compare_stored_segments(&self) -> Result<()> {
+        let _guard = self.comparison_lock.lock();
+        let state = self.state.lock();
+        let (uncompared_height, inventory_count) =
+            (state.inventory.get_uncompared_height(), state.adopted_inventory_count);
+        let recorded =
+            &state.inventory.select_heights(|_| true) & &create_set(1..=uncompared_height);
+        drop(state);
+        if uncompared_height == 0 {
+            return Ok(());
+        }
+        let segments = self.store.list_uncompared_segments(uncompared_height)?;
+        self.confirm_identity()?;
+        // If the listing has omitted a segment, its repair inspects and compares it.
+        let listed = segments.iter().map(Segment::get_heights).collect();
+        subtract_heights(recorded, &listed).into_iter().for_each(|run| self.record_absence(run));
+        let record_progress = |height: Height| {
+            let mut state = self.state.lock();
+            if state.adopted_inventory_count == inventory_count {
+                state.inventory.uncompared_height = Some(height);
+            }
         };
-        let is_linked = || {
-            let child = open_reader(height + 1)?;
-            let footer = child.read_description(SegmentFile::Blocks).ok()?;
-            let digest = read_digest(&open_reader(height)?, height).ok()??;
-            Some(footer.first_height != height + 1 || footer.parent == digest)
-        };
-        if is_linked() == Some(false) {
-            self.state.lock().inventory.diverged_height.get_or_insert(height);
+        for children in segments.rchunks(STEP_SEGMENT_COUNT) {
+            self.compare_until_timeout(children)?;
+            record_progress(children[0].first_height - 1);
+        }
+        record_progress(0);
+        Ok(())
+    }
+
+    /// Leaves a segment that stays unreadable to the scrub.
+    fn compare_until_timeout(&self, children: &[Segment]) -> Result<()> {
+        let (started_at, cluster_id) = (Instant::now(), self.member.get_identity().cluster_id);
+        loop {
+            let (disputed, has_failure) = self.store.compare_segments(cluster_id, children);
+            self.confirm_identity()?;
+            self.record_dispute(&disputed);
+            if !has_failure || started_at.elapsed() >= self.unreadable_timeout {
+                return Ok(());
+            }
+            std::thread::sleep(MONITOR_INTERVAL);
         }
     }
 }

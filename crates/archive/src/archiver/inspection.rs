@@ -13,6 +13,7 @@ use wulan_storage::history::{
 use wulan_types::{CertifiedChange, Digest, Height};
 
 use super::Archiver;
+use super::state::{create_set, subtract_heights};
 use super::watched_source::WatchedSource;
 use crate::SegmentCatalog;
 use crate::assembly::{Assembler, RemittanceCollector, lacks_partial_payloads};
@@ -135,8 +136,12 @@ impl Archiver {
             unreadable_files,
         } = verification;
         let id = report.description.map(|description| description.id);
-        let is_current = segment.last_height > self.state.lock().last_change_height;
-        let proven_id = match has_unforgeable_end || is_current || id.is_none() {
+        let state = self.state.lock();
+        let is_certified = (has_unforgeable_end || segment.last_height > state.last_change_height)
+            && !state.inventory.disputed_heights.overlaps(&heights);
+        let dispute_count = state.dispute_count;
+        drop(state);
+        let proven_id = match is_certified || id.is_none() {
             true => id,
             false => self.prove_segment_id(assembler, segment)?,
         };
@@ -146,7 +151,10 @@ impl Archiver {
             report.damaged_files.extend(SEGMENT_FILES.map(|file| (file, cause.into())));
         }
         let is_damaged = |file| report.damaged_files.contains_key(&file);
-        let is_trusted = proven_id.is_some() || self.state.lock().is_inherited(&heights);
+        let is_inherited = self.state.lock().is_inherited(&heights);
+        let is_trusted = proven_id.is_some()
+            || is_inherited
+            || (id.is_some() && assembler.find_agreed_digest(&heights) == id);
         let is_lost = !is_trusted || SegmentFile::REQUIRED.into_iter().any(is_damaged);
         // Once a block is pruned, its `partial` payloads may exist nowhere.
         let is_retained = (1..=segment.last_height).contains(&self.state.lock().watermark);
@@ -163,15 +171,22 @@ impl Archiver {
         if !report.damaged_files.is_empty() {
             tracing::warn!(?heights, files = ?report.damaged_files, "an archived segment is damaged");
         } else if is_lost {
-            tracing::warn!(?heights, "only retired keys vouch for an archived segment");
+            tracing::warn!(?heights, "no later block proves an archived segment");
         }
         self.record_inspection(segment, completeness);
         let mut state = self.state.lock();
         if is_forged {
             state.record_forgery(heights);
+        } else if state.dispute_count != dispute_count {
+            // The proof may rest on a disputed block, so the scrub checks the segment again.
         } else if !is_lost && proven_id.is_some() {
             state.record_proof(heights);
         } else if !is_lost {
+            if !is_inherited {
+                let unanchored =
+                    subtract_heights(create_set(heights.clone()), &state.list_anchored_heights());
+                state.inventory.inherited_heights.extend(unanchored);
+            }
             state.unrefuted_heights.insert(heights);
         }
         match lacks_payloads {
@@ -183,8 +198,7 @@ impl Archiver {
             false => _ = state.unreadable_since.entry(segment).or_insert_with(Instant::now),
         }
         drop(state);
-        self.compare_adjacent_segments(segment.first_height - 1);
-        self.compare_adjacent_segments(segment.last_height);
+        self.compare_adjacent_segments(segment);
         let damaged_files = report.damaged_files.into_keys().collect();
         Ok(Inspection { completeness, damaged_files, unreadable_files })
     }

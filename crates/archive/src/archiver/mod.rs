@@ -74,8 +74,7 @@ impl ArchiveProcess {
             tracing::warn!(%error, "cannot read the inventory");
             std::thread::sleep(MONITOR_INTERVAL);
         }
-        // The upload reports the error.
-        _ = archiver.compare_with_ledger(&archiver.member.open_history().unwrap_or_default());
+        archiver.compare_with_ledger(&archiver.member.open_history().unwrap_or_default());
         // The object store creates files with the umask's mode, so the directory must protect them.
         if let Some(directory) = config.get_directory() {
             wulan_storage::file_system::restrict_permissions(directory);
@@ -114,6 +113,7 @@ struct Archiver {
     height_locks: HeightLocks,
     inventory_lock: Mutex<()>,
     space_lock: Mutex<()>,
+    comparison_lock: Mutex<()>,
     /// The latest header that the archive and the data directory were found to share.
     shared_header: Mutex<Option<wulan_types::Digest>>,
     unreadable_timeout: Duration,
@@ -149,6 +149,7 @@ impl Archiver {
             height_locks: HeightLocks::default(),
             inventory_lock: Mutex::default(),
             space_lock: Mutex::default(),
+            comparison_lock: Mutex::default(),
             shared_header: Mutex::default(),
             unreadable_timeout: UNREADABLE_TIMEOUT,
             started_at: SystemTime::now(),
@@ -256,7 +257,7 @@ impl Archiver {
     fn update_assembler(&self, assembler: &mut Assembler) -> Result<()> {
         self.merge_key_history(&self.member.read_key_history()?)?;
         assembler.key_history = self.adopt_archived_changes(&assembler.key_history)?;
-        assembler.proven_heights = self.state.lock().list_anchored_heights();
+        self.state.lock().inform_assembler(assembler);
         Ok(())
     }
 
@@ -267,17 +268,18 @@ impl Archiver {
         let mut assembler = Assembler::new(self.member.get_replica_id(), key_history, local);
         let state = self.state.lock();
         assembler.own_archive = Some(self.store.clone());
-        assembler.proven_heights = state.list_anchored_heights();
+        state.inform_assembler(&mut assembler);
         assembler.closed_height = state.last_height;
         Ok(assembler)
     }
 }
 
 impl Service for Archiver {
-    fn get_store(&self) -> io::Result<&ArchiveStore> {
+    fn get_store(&self) -> io::Result<ArchiveStore> {
         let state = self.state.lock();
-        let is_available = state.is_available() && state.inventory.diverged_height.is_none();
-        is_available.then_some(&self.store).ok_or(io::Error::other("the archive is unavailable"))
+        (state.is_available())
+            .then(|| self.store.hide_heights(state.inventory.list_unresolved_heights()))
+            .ok_or(io::Error::other("the archive is unavailable"))
     }
 
     fn confirm_identity(&self) -> io::Result<()> {
@@ -292,6 +294,11 @@ impl Service for Archiver {
     fn confirm_absence(&self, heights: &Heights) -> io::Result<()> {
         let create_error = || io::Error::other("the listing lacks an archived segment");
         if self.state.lock().may_have_heights(heights) { Err(create_error()) } else { Ok(()) }
+    }
+
+    fn confirm_chain(&self, heights: &Heights) -> io::Result<()> {
+        let create_error = || io::Error::other("the segment may belong to an abandoned chain");
+        if self.state.lock().may_be_abandoned(heights) { Err(create_error()) } else { Ok(()) }
     }
 
     fn confirm_proof(&self, heights: &Heights) -> io::Result<()> {

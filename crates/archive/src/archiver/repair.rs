@@ -141,7 +141,8 @@ impl Archiver {
         heights: &HeightSet,
         peer_timeout: Duration,
     ) -> Result<(Result<usize>, bool)> {
-        self.compare_with_ledger(&self.member.open_history().unwrap_or_default())?;
+        self.compare_stored_segments()?;
+        self.compare_with_ledger(&self.member.open_history().unwrap_or_default());
         let mut assembler = self.create_local_assembler()?;
         let anchored_heights = assembler.proven_heights.clone();
         let change_count = assembler.key_history.get_change_count();

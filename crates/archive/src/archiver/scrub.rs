@@ -70,7 +70,7 @@ impl Archiver {
         self.create_assembler(self.member.open_history().unwrap_or_default())
     }
 
-    fn record_absence(&self, heights: Heights) {
+    pub(super) fn record_absence(&self, heights: Heights) {
         tracing::warn!(?heights, "archived files are lost");
         self.state.lock().record_heights(heights, Default::default());
     }
@@ -125,7 +125,9 @@ impl Archiver {
             let proven_id = id.map(|_| self.prove_segment_id(assembler, segment)).transpose()?;
             self.confirm_identity()?;
             let mut state = self.state.lock();
-            if proven_id == Some(id) {
+            if state.dispute_count != assembler.dispute_count && id.is_some() {
+                // The proof may rest on a disputed block, so the segment stays unchecked.
+            } else if proven_id == Some(id) {
                 state.record_proof(heights);
             } else if proven_id == Some(None) && state.is_inherited(&heights) {
                 state.unrefuted_heights.insert(heights);
@@ -213,6 +215,7 @@ impl Archiver {
 
     /// Checks the whole archive without a pause.
     pub(super) fn find_losses(&self, depth: CheckDepth) -> Result<()> {
+        self.compare_stored_segments()?;
         let mut height = self.state.lock().last_height;
         while height > 0 {
             height = self.list_files_up_to(height)?;

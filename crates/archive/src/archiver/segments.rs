@@ -80,10 +80,15 @@ impl Archiver {
             .map(|(source, own)| Arc::new(self.open_segment(WatchedSource::new(source), own)) as _);
         let copies = Vec::from_iter(copies);
         let is_inherited = self.state.lock().is_inherited(&heights);
-        let assembled = match is_inherited && self.prove_segment_id(assembler, segment)?.is_none() {
-            true => assembler.assemble_inherited_segment(&archived, &copies)?,
-            false => assembler.assemble_segment(heights.clone(), Some(&archived), &copies)?,
-        };
+        let mut assembled =
+            match is_inherited && self.prove_segment_id(assembler, segment)?.is_none() {
+                true => assembler.assemble_inherited_segment(&archived, &copies)?,
+                false => assembler.assemble_segment(heights.clone(), Some(&archived), &copies)?,
+            };
+        if assembled.is_none() {
+            assembled =
+                assembler.assemble_agreed_segment(heights.clone(), Some(&archived), &copies)?;
+        }
         let failed_files = &unreadable_files | &source.list_unreadable_files();
         ensure!(
             failed_files.is_empty()
@@ -137,7 +142,11 @@ impl Archiver {
         let heights = height..=end_height.min(max_height);
         let mut assembled = assembler.assemble_segment(heights.clone(), None, &[])?;
         if assembled.is_none() && self.state.lock().is_inherited(&(height..=max_height + 1)) {
-            assembled = assembler.assemble_inherited_ancestors(heights, max_height + 1)?;
+            assembled = assembler.assemble_inherited_ancestors(heights.clone(), max_height + 1)?;
+        } else if assembled.is_none()
+            && let Some(prefix) = assembler.find_agreed_prefix(heights)
+        {
+            assembled = assembler.assemble_agreed_segment(prefix, None, &[])?;
         }
         let Some(assembled) = assembled else { return Ok(None) };
         let segment = assembled.segment;

@@ -7,6 +7,7 @@ use rangemap::RangeInclusiveMap;
 use wulan_storage::history::Segment;
 use wulan_types::Height;
 
+use crate::assembly::Assembler;
 use crate::store::{Completeness, Inventory};
 use crate::{ArchiveStatus, CheckDepth, HeightSet, Heights, LocalHistory};
 
@@ -49,6 +50,10 @@ pub(super) struct State {
     pub unrefuted_heights: HeightSet,
     /// The block with the latest key change. Only current keys can certify a later one.
     pub last_change_height: Height,
+    /// A proof is void if this count has changed since it began.
+    pub dispute_count: u64,
+    /// Counts the inventories that this process has read, and not written.
+    pub adopted_inventory_count: u64,
     /// When each height that the inventory had was found to be lost.
     lost_at: RangeInclusiveMap<Height, Instant>,
     pub unreadable_since: BTreeMap<Segment, Instant>,
@@ -87,13 +92,16 @@ impl State {
     pub fn record_stored_inventory(&mut self, mut stored: Inventory) {
         let saved = self.saved_inventory.replace(stored.clone());
         let current = create_set(self.last_change_height + 1..=Height::MAX);
-        stored.proven_heights.extend(&stored.select_heights(|_| true) & &current);
+        let certified = subtract_heights(current.clone(), &stored.disputed_heights);
+        stored.proven_heights.extend(&stored.select_heights(|_| true) & &certified);
+        self.adopted_inventory_count += 1;
         stored.inherited_heights = subtract_heights(stored.inherited_heights, &current);
         if saved.is_some() {
             self.inventory.inherited_heights =
                 &self.inventory.inherited_heights & &stored.inherited_heights;
-            self.inventory.diverged_height =
-                self.inventory.diverged_height.or(stored.diverged_height);
+            self.inventory.disputed_heights.extend(stored.disputed_heights.clone());
+            self.inventory.uncompared_height =
+                Some(self.inventory.get_uncompared_height().max(stored.get_uncompared_height()));
             let complete = stored.select_heights(|level| level == Completeness::Remittances);
             complete.gaps(&(0..=Height::MAX)).for_each(|gap| self.remove_heights(gap));
             self.inventory.proven_heights = &self.inventory.proven_heights & &stored.proven_heights;
@@ -123,6 +131,12 @@ impl State {
         unproven.next().is_some_and(|gap| *gap.start() <= self.last_change_height)
     }
 
+    /// Returns whether a stored block of `heights` may belong to an abandoned chain.
+    pub fn may_be_abandoned(&self, heights: &Heights) -> bool {
+        *heights.start() <= self.inventory.get_uncompared_height()
+            || self.inventory.list_unresolved_heights().overlaps(heights)
+    }
+
     pub fn is_inherited(&self, heights: &Heights) -> bool {
         self.inventory.inherited_heights.gaps(heights).next().is_none()
     }
@@ -130,6 +144,11 @@ impl State {
     /// Lists the heights that may prove or refute other blocks.
     pub fn list_anchored_heights(&self) -> HeightSet {
         subtract_heights(self.inventory.proven_heights.clone(), &self.inventory.inherited_heights)
+    }
+
+    pub fn inform_assembler(&self, assembler: &mut Assembler) {
+        assembler.proven_heights = self.list_anchored_heights();
+        assembler.record_disputes(self.dispute_count, &self.inventory.disputed_heights);
     }
 
     pub fn record_proof(&mut self, heights: Heights) {
@@ -144,6 +163,13 @@ impl State {
         self.inventory.inherited_heights.remove(heights.clone());
         self.inventory.proven_heights.remove(heights.clone());
         self.unrefuted_heights.remove(heights);
+    }
+
+    pub fn record_dispute(&mut self, heights: Heights) {
+        self.inventory.inherited_heights.remove(heights.clone());
+        self.inventory.proven_heights.remove(heights.clone());
+        self.inventory.disputed_heights.insert(heights);
+        self.dispute_count += 1;
     }
 
     /// Returns the lowest unproven height that awaits its check. After the last check, it accepts
@@ -223,20 +249,29 @@ impl State {
         };
         let verified = inventory.select_heights(|level| level >= Completeness::Share);
         let absent = self.list_heights_below(Completeness::Blocks);
-        let is_available = self.is_available() && inventory.diverged_height.is_none();
+        let is_available = self.is_available();
+        let uncompared = create_set(1..=inventory.get_uncompared_height());
+        let unconfirmed = &(&self.list_unlisted_heights() | &self.list_unproven_heights())
+            | &(&inventory.select_heights(|_| true) & &uncompared);
+        let describe_dispute = |run: &Heights| {
+            let (first_height, last_height) = (run.start(), run.end());
+            format!(
+                "the blocks {first_height} to {last_height} may belong to an abandoned chain, and no source has proven or replaced them; see \"Continuing from old copies\" in docs/backup.md"
+            )
+        };
         let scrubbed_at = inventory.previous_scrub_started_at.or(inventory.scrub_started_at);
         ArchiveStatus {
             is_available,
-            error: (inventory.describe_divergence())
-                .or_else(|| self.errors.values().next().cloned())
-                .or_else(|| (!is_available).then(|| "the location does not answer".into())),
+            error: (self.errors.values().next().cloned())
+                .or_else(|| (!is_available).then(|| "the location does not answer".into()))
+                .or_else(|| {
+                    (&inventory.list_unresolved_heights() & &absent).first().map(describe_dispute)
+                }),
             archived_heights: match is_available {
-                true => list_runs(&(&verified & &self.listed_heights) & &inventory.proven_heights),
+                true => list_runs(subtract_heights(verified, &unconfirmed)),
                 false => Vec::new(),
             },
-            pending_heights: list_runs(
-                &(&to_upload | &self.list_unlisted_heights()) | &self.list_unproven_heights(),
-            ),
+            pending_heights: list_runs(&to_upload | &unconfirmed),
             missing_heights: list_runs(subtract_heights(absent, &to_upload)),
             heights_without_share: list_level(Completeness::Blocks),
             heights_without_remittances: list_level(Completeness::Share),

@@ -14,10 +14,11 @@ const LISTING_TIME_DIVISOR: u32 = 10;
 impl Archiver {
     /// Returns the delay before the next call.
     pub(super) fn upload_segments(&self) -> Result<Duration> {
+        self.compare_stored_segments()?;
         let started_at = Instant::now();
         let local = self.member.open_history()?;
         let delay = POLL_INTERVAL.max(started_at.elapsed() * LISTING_TIME_DIVISOR);
-        self.compare_with_ledger(&local)?;
+        self.compare_with_ledger(&local);
         let mut state = self.state.lock();
         state.record_local_history(&local);
         let pending = state.list_heights_to_upload();

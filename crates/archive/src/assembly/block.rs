@@ -14,6 +14,7 @@ use wulan_types::{
 
 use super::Peers;
 use super::remittances::RemittanceCollector;
+use crate::reader::allow_loss;
 
 pub(super) struct AssembledBlock {
     pub stored: StoredBlock,
@@ -26,7 +27,7 @@ pub(super) struct AssembledBlock {
 pub(super) struct FoundBlock {
     block: Arc<Block>,
     certificate: BlockCertificate,
-    /// False if a holder of retired keys may have made it up.
+    /// False if a holder of retired keys may have made it up, or if it may have been abandoned.
     pub is_proven: bool,
 }
 
@@ -36,20 +37,14 @@ pub(super) struct BlockSources<'a> {
     pub member: ReplicaId,
     pub bank: BankId,
     pub committee: &'a Committee,
+    /// Whether an abandoned chain may have a certified block at `height`.
+    pub is_disputed: bool,
     /// The archived segment that is being repaired.
     pub archived: Option<&'a SegmentReader>,
     /// Overlapping segments of the own archive, and the replaced files of `archived`.
     pub copies: &'a [Arc<dyn HistoryReader>],
     pub local: &'a [Arc<dyn HistoryReader>],
     pub peers: &'a mut Peers,
-}
-
-/// A transient failure must end a repair, or the new files could lack what the old ones hold.
-fn allow_loss<T>(result: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
-    match result {
-        Err(error @ ReadError::Unavailable { .. }) => Err(error),
-        result => Ok(result.ok()),
-    }
 }
 
 /// Returns whether `batch` is `partial`, and lacks its payloads. Few members hold those, and a quorum
@@ -86,12 +81,12 @@ impl BlockSources<'_> {
         proven_digest: Option<Digest>,
         requires_proof: bool,
     ) -> Result<Option<FoundBlock>, ReadError> {
-        let (height, committee) = (self.height, self.committee);
+        let (height, committee, is_disputed) = (self.height, self.committee, self.is_disputed);
         self.find_value(|reader, origin| {
             let (block, certificate) = reader.read_block(height)?;
             let is_proven = proven_digest.is_some()
                 || origin == Origin::Local
-                || certificate.is_unforgeable(committee);
+                || (!is_disputed && certificate.is_unforgeable(committee));
             let is_valid = block.header.height == height
                 && block.header == certificate.header
                 && proven_digest.is_none_or(|digest| {

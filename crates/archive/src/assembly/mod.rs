@@ -1,13 +1,14 @@
 //! Builds a member's segment files block by block. An upload, a repair and a restore differ only
 //! in which sources have the data.
 
+mod agreement;
 mod block;
 mod peers;
 mod proofs;
 mod remittances;
 mod timed_source;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
@@ -15,7 +16,7 @@ use wulan_storage::history::{
     HistoryReader, MemorySource, ReadError, Segment, SegmentFile, SegmentReader, SegmentWriter,
     write_remittances,
 };
-use wulan_types::{CertifiedChange, Height, KeyHistory, ReplicaId, Threshold};
+use wulan_types::{CertifiedChange, Digest, Height, KeyHistory, ReplicaId, Threshold};
 
 pub(crate) use self::block::lacks_partial_payloads;
 use self::block::{BlockSources, FoundBlock};
@@ -58,11 +59,16 @@ pub(crate) struct Assembler {
     pub own_archive: Option<ArchiveStore>,
     /// The heights of `own_archive` that have been proven before.
     pub proven_heights: HeightSet,
+    /// Those at which a certificate may be of an abandoned chain, and so proves nothing.
+    disputed_heights: HeightSet,
+    pub dispute_count: u64,
     /// The higher blocks may belong to the open segment, so only a peer's archive adds them.
     pub closed_height: Height,
     /// The segments that this pass has written or tried to repair.
     pub attempted_segments: BTreeSet<Segment>,
     proofs: HeaderProofs,
+    /// The result for each height at which the peers' headers were compared.
+    agreed_digests: BTreeMap<Height, Option<Digest>>,
 }
 
 impl Assembler {
@@ -74,9 +80,12 @@ impl Assembler {
             peers: Peers::default(),
             own_archive: None,
             proven_heights: HeightSet::new(),
+            disputed_heights: HeightSet::new(),
+            dispute_count: 0,
             closed_height: Height::MAX,
             attempted_segments: BTreeSet::new(),
             proofs: HeaderProofs::default(),
+            agreed_digests: BTreeMap::new(),
         }
     }
 
@@ -118,6 +127,7 @@ impl Assembler {
             member,
             bank: committee.get_bank(member),
             committee,
+            is_disputed: self.disputed_heights.contains(&height),
             archived,
             copies,
             local,
@@ -151,7 +161,8 @@ impl Assembler {
             height = local.chain(self.peers.find_next_height(height)).min()?;
             let window = height..=height + DEFAULT_SEGMENT_BLOCKS;
             if heights.contains(&height)
-                && self.find_proven_block(window, None, &[]).ok()?.is_some()
+                && (self.find_proven_block(window, None, &[]).ok()?.is_some()
+                    || self.find_agreed_prefix(height..=*heights.end()).is_some())
             {
                 return Some(height);
             }

@@ -1,4 +1,4 @@
-//! Proves the headers that retired keys could have forged.
+//! Proves the headers that retired keys could have forged, or that may have been abandoned.
 //!
 //! An *anchor* is a header that has f + 1 current signers or a key change, or that the replica stores.
 //! It proves its ancestors by their digests, and across a gap by the peaks of its commitments. The
@@ -33,11 +33,25 @@ impl HeaderProofs {
     pub fn get_digest(&self, height: Height) -> Option<Digest> {
         self.digests.get(&height).copied()
     }
+
+    pub fn assume_digest(&mut self, height: Height, digest: Digest) {
+        self.digests.insert(height, digest);
+    }
 }
 
 impl Assembler {
     pub fn inherit_proofs(&mut self, previous: Self) {
-        self.proofs.digests = previous.proofs.digests;
+        if self.dispute_count == previous.dispute_count {
+            self.proofs.digests = previous.proofs.digests;
+        }
+    }
+
+    /// Discards the proofs after a new dispute, since they may rest on its blocks.
+    pub fn record_disputes(&mut self, dispute_count: u64, disputed_heights: &HeightSet) {
+        if std::mem::replace(&mut self.dispute_count, dispute_count) != dispute_count {
+            self.proofs = HeaderProofs::default();
+        }
+        self.disputed_heights = disputed_heights.clone();
     }
 
     /// Proves all of `heights` that the sources permit, and returns the digest of the first header.
@@ -112,8 +126,10 @@ impl Assembler {
             let readers = self.local.readers.iter();
             let local = readers.filter_map(|own| Some(own.find_next_block(height).ok()??.0));
             let anchor_height = local.chain(known).map(|own| own.max(*heights.end())).min();
-            // Without a later key change, the certificates suffice.
-            let anchor_height = anchor_height.unwrap_or(*heights.end());
+            // Without a later key change, the certificates of undisputed heights suffice.
+            let disputed = self.disputed_heights.get(heights.end());
+            let anchor_height =
+                anchor_height.unwrap_or(disputed.map_or(*heights.end(), |run| run.end() + 1));
             let end = self
                 .find_next_segment_end(height)
                 .map_or(anchor_height, |own| own.min(anchor_height));
@@ -132,6 +148,9 @@ impl Assembler {
     /// Records the anchors among the certificates of `heights` in up to `source_count` segments, whose
     /// current signers add up. Returns whether the last header is one.
     fn find_anchor(&mut self, heights: Heights, mut source_count: usize) -> bool {
+        if self.disputed_heights.gaps(&heights).next().is_none() {
+            return false;
+        }
         let (committee, last_height) = (self.key_history.get_committee().clone(), *heights.end());
         let (mut signers, mut anchors) = (BTreeMap::<Digest, ReplicaSet>::new(), BTreeMap::new());
         self.read_archives(last_height, |reader| {
@@ -156,6 +175,7 @@ impl Assembler {
             source_count -= 1;
             Ok((source_count == 0 || anchors.contains_key(&last_height)).then_some(()))
         });
+        anchors.retain(|height, _| !self.disputed_heights.contains(height));
         let is_anchor = anchors.contains_key(&last_height);
         self.proofs.digests.extend(anchors);
         is_anchor

@@ -23,12 +23,14 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// What the server needs from the archiver.
 pub(crate) trait Service: Send + Sync {
-    /// Fails while the location is unavailable.
-    fn get_store(&self) -> io::Result<&ArchiveStore>;
+    /// Returns a view without the disputed segments. Fails while the location is unavailable.
+    fn get_store(&self) -> io::Result<ArchiveStore>;
     /// Reads the location's identity, and fails unless it is the member's.
     fn confirm_identity(&self) -> io::Result<()>;
     /// Fails if `heights`, which a listing lacks, may be archived.
     fn confirm_absence(&self, heights: &Heights) -> io::Result<()>;
+    /// Fails if the segment of `heights` may belong to an abandoned chain.
+    fn confirm_chain(&self, heights: &Heights) -> io::Result<()>;
     /// Fails if retired keys may have forged the segment of `heights`.
     fn confirm_proof(&self, heights: &Heights) -> io::Result<()>;
     fn get_status(&self) -> ArchiveStatus;
@@ -134,10 +136,13 @@ impl Server {
         let turn =
             peer.map(|peer| self.shares.reserve_turn(peer, length, Instant::now())).transpose()?;
         turn.iter().for_each(|turn| std::thread::sleep(turn.delay));
-        let store = service.get_store()?;
-        // The own replica signs what it reads, whereas a peer verifies it.
-        if let Some(heights) = heights.filter(|heights| peer.is_none() && !heights.is_empty()) {
-            service.confirm_proof(heights)?;
+        let store = &service.get_store()?;
+        if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {
+            service.confirm_chain(heights)?;
+            // The own replica signs what it reads, whereas a peer verifies it.
+            if peer.is_none() {
+                service.confirm_proof(heights)?;
+            }
         }
         let mut result = read_store(request, store);
         // An empty mount point lacks every file, and must not be reported as a gap.

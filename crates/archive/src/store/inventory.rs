@@ -29,14 +29,17 @@ pub(crate) struct Inventory {
     /// when a later key change and a gap remove the evidence. Release 0.5.0 recorded none.
     #[serde(default)]
     pub proven_heights: HeightSet,
-    /// The heights that release 0.5.0 verified, and that no later block has proven or refuted.
-    /// Once checked they are among `proven_heights`, but they prove and refute no other block.
+    /// The heights that release 0.5.0 verified or that f + 1 peers agreed on, and that no later block
+    /// has proven or refuted. Once checked they are among `proven_heights`, but they prove and refute no other block.
     #[serde(default)]
     pub inherited_heights: HeightSet,
-    /// A height at which the archive has left the chain of the data directory, or of its own
-    /// next segment. Pruning removes the evidence.
+    /// The heights at which the archive may have had blocks of an abandoned chain. Their
+    /// certificates prove nothing, so only a later block adds them to `proven_heights`.
     #[serde(default)]
-    pub diverged_height: Option<Height>,
+    pub disputed_heights: HeightSet,
+    /// The segments up to this height await the comparison with the later ones. `None` means all.
+    #[serde(default)]
+    pub uncompared_height: Option<Height>,
     /// The running scrub has verified the segments up to this height.
     pub scrubbed_height: Height,
     /// In seconds since the Unix epoch.
@@ -51,10 +54,13 @@ impl Inventory {
         runs.map(|(heights, _)| heights.clone()).collect()
     }
 
-    pub fn describe_divergence(&self) -> Option<String> {
-        self.diverged_height.map(|height| format!(
-            "the archive has another block {height} than the data directory or the next segment, as after a continuation from old copies; keep it elsewhere, and create a new one with `wulan archive init`"
-        ))
+    pub fn get_uncompared_height(&self) -> Height {
+        self.uncompared_height.unwrap_or(Height::MAX)
+    }
+
+    /// Lists the disputed heights that no later block has proven.
+    pub fn list_unresolved_heights(&self) -> HeightSet {
+        self.disputed_heights.iter().flat_map(|run| self.proven_heights.gaps(run)).collect()
     }
 
     pub fn get_last_height(&self) -> Height {
@@ -73,11 +79,6 @@ impl ArchiveStore {
     /// Lists the heights that the archive process has proven against forgery with retired keys.
     pub fn list_proven_heights(&self) -> io::Result<HeightSet> {
         Ok(self.read_inventory()?.proven_heights)
-    }
-
-    /// Returns whether the archive process has recorded blocks of two chains.
-    pub fn has_diverged(&self) -> bool {
-        self.read_inventory().is_ok_and(|inventory| inventory.diverged_height.is_some())
     }
 
     pub(crate) fn write_inventory(&self, inventory: &impl Serialize) -> io::Result<()> {

@@ -2,6 +2,7 @@
 
 mod bucket;
 mod catalog;
+mod forks;
 mod identity;
 mod inventory;
 mod objects;
@@ -20,7 +21,7 @@ pub(crate) use self::inventory::{Completeness, Inventory};
 pub(crate) use self::objects::Objects;
 use self::objects::StoredObjects;
 pub(crate) use self::segments::{MAX_SEGMENT_BLOCKS, SEGMENT_FILES, create_segment};
-use crate::ArchiveConfig;
+use crate::{ArchiveConfig, HeightSet};
 
 /// An archive's location. Its calls block, so they must not run in an asynchronous task.
 #[derive(Clone)]
@@ -28,6 +29,7 @@ pub struct ArchiveStore {
     location: String,
     pub(crate) objects: Arc<dyn Objects>,
     pub(crate) known_segments: Arc<Mutex<KnownSegments>>,
+    hidden_heights: HeightSet,
 }
 
 impl ArchiveStore {
@@ -37,6 +39,7 @@ impl ArchiveStore {
             location: config.location.clone(),
             objects: Arc::new(StoredObjects::open(config)?),
             known_segments: Arc::default(),
+            hidden_heights: HeightSet::new(),
         })
     }
 

@@ -192,14 +192,23 @@ impl ArchiveStore {
 }
 
 impl SegmentCatalog for ArchiveStore {
-    fn find_segment(&self, height: Height) -> io::Result<Option<Segment>> {
-        let mut found = self.known_segments.lock().select_segment(height);
-        for last_height in [height, Height::MAX] {
-            if found.is_none() {
-                found = self.find_first_segment(&(height..=last_height))?;
+    fn find_segment(&self, mut height: Height) -> io::Result<Option<Segment>> {
+        while let Some(gap) = self.hidden_heights.gaps(&(height..=Height::MAX)).next() {
+            height = *gap.start();
+            let mut found = self.known_segments.lock().select_segment(height);
+            for last_height in [height, Height::MAX] {
+                if found.is_none() {
+                    found = self.find_first_segment(&(height..=last_height))?;
+                }
+            }
+            match found {
+                Some(segment) if self.hidden_heights.overlaps(&segment.get_heights()) => {
+                    height = segment.last_height + 1
+                }
+                found => return Ok(found),
             }
         }
-        Ok(found)
+        Ok(None)
     }
 
     fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource> {

@@ -1,6 +1,7 @@
 //! Archives in temporary directories, driven step by step.
 
 mod faulty_objects;
+mod forks;
 mod harness;
 mod location;
 mod read_faults;

@@ -20,7 +20,7 @@ impl Chain {
         BlockCertificate { signatures: (0..2).map(sign).collect(), header }
     }
 
-    fn get_header(&self, height: Height) -> &BlockHeader {
+    pub fn get_header(&self, height: Height) -> &BlockHeader {
         &self.blocks[height as usize - 1][0].block.header
     }
 
@@ -50,12 +50,12 @@ impl Chain {
         self
     }
 
-    fn forge_blocks(&self, heights: Heights) -> Self {
+    pub fn forge_blocks(&self, heights: Heights) -> Self {
         let outcome = Outcome::Rejected(Rejection::InsufficientFunds);
         self.clone().rewrite_blocks(heights, |block| block.entries[0].outcome = outcome)
     }
 
-    fn add_commitments(self) -> Self {
+    pub fn add_commitments(self) -> Self {
         let mut commitments = BlockCommitments { oldest_height: 1, ..Default::default() };
         self.rewrite_blocks(ALL_HEIGHTS, |block| {
             let rows = BlockRows::new(&block.entries, &MerkleTree::new(&block.entries), 4);
@@ -98,15 +98,17 @@ impl TestArchive {
     }
 
     /// Saves the inventory as release 0.5.0 does.
-    fn remove_proofs(&self) {
+    pub fn remove_proofs(&self) {
         let mut inventory = serde_json::to_value(&self.archiver.state.lock().inventory).unwrap();
-        for field in ["proven_heights", "inherited_heights", "diverged_height"] {
+        for field in
+            ["proven_heights", "inherited_heights", "disputed_heights", "uncompared_height"]
+        {
             inventory.as_object_mut().unwrap().remove(field);
         }
         self.archiver.store.write_inventory(&inventory).unwrap();
     }
 
-    fn list_real_heights(&self, chain: &Chain) -> Vec<Height> {
+    pub fn list_real_heights(&self, chain: &Chain) -> Vec<Height> {
         let reader = self.create_reader();
         let is_real = |&height: &Height| {
             let block = reader.read_block_only(height).ok();
@@ -149,7 +151,7 @@ fn create_deceived_archive(chain: &Chain) -> TestArchive {
     let forged = chain.forge_blocks(5..=6);
     archive.delete_segment(4..=6);
     archive.store_segment(4..=6, forged.seal_segment(PAYEE, 4..=6));
-    // The inventory attests the forgery, as that of 0.5.0 does. A check would record a divergence.
+    // The inventory attests the forgery, as that of 0.5.0 does. A check would dispute it.
     archive.assert_complete();
     archive.remove_proofs();
     archive.learn_keys(chain.retire_signers());
@@ -163,7 +165,7 @@ fn forged_segment_of_an_earlier_release_is_neither_served_nor_attested() {
     assert_eq!(archive.get_status().archived_heights, []);
     assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [7..=9]);
     let reader = archive.start_process();
-    assert!(matches!(reader.read_block(5), Err(ReadError::Unavailable { .. })));
+    assert_eq!(reader.read_block(5).err(), Some(ReadError::Pruned { watermark: 7 }));
     assert!(reader.read_block(7).is_ok());
 }
 
@@ -176,21 +178,6 @@ fn forged_segment_of_an_earlier_release_is_replaced() {
         archive.run_check(CheckDepth::Names);
     }
     archive.assert_complete();
-    assert!(archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS));
-}
-
-#[test]
-fn archive_of_a_rolled_back_chain_attests_and_replaces_nothing() {
-    let chain = Chain::new(4);
-    let mut archive = chain.create_full_archive(PAYEE);
-    archive.archiver.watch_location().unwrap();
-    let continued = chain.forge_blocks(3..=9).create_empty_archive(PAYEE);
-    *archive.member.history.lock() = continued.member.open_history().unwrap();
-    let error = archive.archiver.upload_segments().unwrap_err().to_string();
-    assert!(error.contains("another block 9"), "{error}");
-    assert_eq!(archive.get_status().archived_heights, []);
-    archive.restart_process();
-    assert!(matches!(archive.start_process().read_block(1), Err(ReadError::Unavailable { .. })));
     assert!(archive.list_real_heights(&chain).into_iter().eq(ALL_HEIGHTS));
 }
 
@@ -290,50 +277,101 @@ fn forgery_of_an_earlier_release_discredits_the_segments_below_it() {
     assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [7..=9]);
 }
 
+/// Returns the archives of `chain` without the heights 4 to 6.
+fn create_peers_with_gap<const N: usize>(
+    chain: &Chain,
+    members: [ReplicaId; N],
+) -> [TestArchive; N] {
+    members.map(|id| {
+        let peer = chain.create_full_archive(id);
+        peer.delete_segment(4..=6);
+        peer
+    })
+}
+
+/// Returns such an archive with a forged block 3.
+fn create_deceived_peer(chain: &Chain, member: ReplicaId) -> TestArchive {
+    let [peer] = create_peers_with_gap(chain, [member]);
+    peer.store_segment(1..=3, chain.forge_blocks(3..=3).seal_segment(member, 1..=3));
+    peer
+}
+
 #[test]
-fn divergence_outlasts_pruning_and_a_restart() {
+fn restore_copies_a_segment_below_a_gap_and_a_key_change_from_more_than_f_archives() {
     let chain = Chain::new(4);
-    let mut archive = chain.create_full_archive(PAYEE);
-    let continued = chain.forge_blocks(3..=9).create_empty_archive(PAYEE);
-    *archive.member.history.lock() = continued.member.open_history().unwrap();
-    archive.archiver.upload_segments().unwrap_err();
-    archive.archiver.watch_location().unwrap();
-    archive.prune_data_directory();
+    let mut archive = chain.create_pruned_member(PAYEE);
+    archive.learn_keys(chain.retire_signers());
+    let peers = create_peers_with_gap(&chain, [1, 2]);
+    archive.add_peer(&peers[0]);
+    assert_eq!(archive.run_check(CheckDepth::Contents).missing_heights, [1..=6]);
+    archive.add_peer(&peers[1]);
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=3, 7..=9]);
+    assert_eq!(Vec::from_iter(archive.archiver.state.lock().list_anchored_heights()), [7..=9]);
+
+    archive.member.peers.lock().clear();
     archive.restart_process();
-    let error = archive.archiver.upload_segments().unwrap_err().to_string();
-    assert!(error.contains("another block 9"), "{error}");
-    assert!(!archive.get_status().is_available);
-    assert!(archive.archiver.store.has_diverged());
+    assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=3, 7..=9]);
+    assert!(archive.start_process().read_block(1).is_ok());
 }
 
 #[test]
-fn segments_of_two_chains_are_not_attested() {
+fn restore_finds_an_agreed_segment_between_two_gaps() {
     let chain = Chain::new(4);
-    let (archive, continued) = (chain.create_full_archive(PAYEE), chain.forge_blocks(3..=9));
-    archive.delete_segment(7..=9);
-    let peers = [1, 2].map(|id| continued.create_full_archive(id));
-    peers.iter().for_each(|peer| archive.add_peer(peer));
-    let status = archive.run_check(CheckDepth::Names);
-    assert_eq!((status.is_available, status.archived_heights), (false, vec![]));
-    let error = archive.archiver.upload_segments().unwrap_err().to_string();
-    assert!(error.contains("another block 6"), "{error}");
+    let mut archive = chain.create_pruned_member(PAYEE);
+    archive.learn_keys(chain.retire_signers());
+    let peers = [(1, 3..=5), (2, 2..=4)].map(|(id, heights)| {
+        let peer = chain.create_pruned_member(id);
+        peer.store_segment(heights.clone(), chain.seal_segment(id, heights));
+        archive.add_peer(&peer);
+        peer
+    });
+    archive.run_check(CheckDepth::Names);
+    assert_eq!(archive.list_real_heights(&chain), [3, 4]);
+    drop(peers);
 }
 
-/// B830. Without an own record of the segment, it cannot be told from a forgery.
+#[test]
+fn one_archive_with_another_header_prevents_the_copy_below_a_gap() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_pruned_member(PAYEE);
+    archive.learn_keys(chain.retire_signers());
+    // One of them is the liar, and the other was deceived under release 0.5.0.
+    let forgers = [2, 3].map(|id| create_deceived_peer(&chain, id));
+    let correct = create_peers_with_gap(&chain, [1]);
+    forgers.iter().chain(&correct).for_each(|peer| archive.add_peer(peer));
+    assert_eq!(archive.run_check(CheckDepth::Contents).missing_heights, [1..=6]);
+}
+
+#[test]
+fn segment_below_a_gap_outlasts_the_loss_of_the_inventory_if_peers_have_its_header() {
+    let chain = Chain::new(4);
+    let [real] = create_peers_with_gap(&chain, [PAYEE]);
+    for (mut archive, is_real) in [(real, true), (create_deceived_peer(&chain, PAYEE), false)] {
+        archive.archiver.watch_location().unwrap();
+        fs::remove_file(archive.get_directory().join("inventory.json")).unwrap();
+        archive.learn_keys(chain.retire_signers());
+        assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [7..=9]);
+        let peers = create_peers_with_gap(&chain, [1, 2]);
+        peers.iter().for_each(|peer| archive.add_peer(peer));
+        let heights = archive.run_check(CheckDepth::Names).archived_heights;
+        assert_eq!(heights.contains(&(1..=3)), is_real);
+        let result = archive.start_process().read_block(1);
+        assert_eq!(matches!(result, Err(ReadError::Unavailable { .. })), !is_real);
+    }
+}
+
+/// B830. At most f archives have the segment, so it cannot be told from their forgery.
 #[test]
 #[should_panic(expected = "the real segment below the gap is missing")]
-fn restore_copies_a_real_segment_below_a_gap_and_a_key_change() {
+fn restore_copies_a_real_segment_below_a_gap_and_a_key_change_from_one_archive() {
     let chain = Chain::new(4);
-    let (mut archive, peers) =
-        (chain.create_pruned_member(PAYEE), [1, 2].map(|id| chain.create_full_archive(id)));
+    let (mut archive, [peer]) =
+        (chain.create_pruned_member(PAYEE), create_peers_with_gap(&chain, [1]));
     archive.learn_keys(chain.retire_signers());
-    for peer in &peers {
-        peer.delete_segment(4..=6);
-        archive.add_peer(peer);
-    }
-    let heights = archive.run_check(CheckDepth::Contents).archived_heights;
-    assert_eq!(heights.last(), Some(&(7..=9)));
-    assert_eq!(heights, [1..=3, 7..=9], "the real segment below the gap is missing");
+    archive.add_peer(&peer);
+    let missing_heights = archive.run_check(CheckDepth::Contents).missing_heights;
+    assert_eq!(missing_heights.last().map(|run| *run.end()), Some(6));
+    assert_eq!(missing_heights, [4..=6], "the real segment below the gap is missing");
 }
 
 /// Returns an archive that inherited the heights 1 to 6, and has lost the segment of `lost_heights`.
@@ -370,49 +408,17 @@ fn lost_inherited_segment_is_repaired_only_with_the_ancestors_of_its_child() {
     assert!(archive.archiver.state.lock().list_anchored_heights().is_empty());
 }
 
-/// B1082. No own footer names the digest of the last segment below a gap.
 #[test]
-#[should_panic(expected = "the last segment below the gap is missing")]
-fn lost_inherited_segment_without_a_child_is_repaired() {
+fn inherited_segment_without_a_child_is_repaired_after_the_loss_of_its_files_or_footers() {
     let chain = Chain::new(4);
-    let archive = create_inherited_archive_with_loss(&chain, 4..=6);
-    let peers = [1, 2].map(|id| create_peer_without_last_segment(&chain, id));
-    peers.iter().for_each(|peer| archive.add_peer(peer));
-    let heights = archive.run_check(CheckDepth::Contents).archived_heights;
-    assert_eq!(heights, [1..=6], "the last segment below the gap is missing");
-}
-
-/// Returns an archive of release 0.5.0 whose blocks 2 and 3 belong to an abandoned chain.
-fn create_joined_archive() -> TestArchive {
-    let chain = Chain::new(4);
-    let mut archive = chain.create_full_archive(PAYEE);
-    let continued = chain.forge_blocks(2..=9);
-    for heights in [4..=6, 7..=9] {
-        archive.delete_segment(heights.clone());
-        archive.store_segment(heights.clone(), continued.seal_segment(PAYEE, heights));
+    for has_files in [false, true] {
+        let archive = create_inherited_archive_with_loss(&chain, 4..=6);
+        for file in SegmentFile::ALL.into_iter().filter(|_| has_files) {
+            fs::write(archive.get_path(4..=6, file), [0; 100]).unwrap();
+        }
+        let peers = [1, 2].map(|id| create_peer_without_last_segment(&chain, id));
+        peers.iter().for_each(|peer| archive.add_peer(peer));
+        assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, [1..=6]);
+        assert!(archive.list_real_heights(&chain).into_iter().eq(1..=6));
     }
-    archive.remove_proofs();
-    archive.restart_process();
-    archive
-}
-
-/// B1081. A divergence makes the whole archive unavailable.
-#[test]
-#[should_panic(expected = "the blocks above the abandoned chain are unavailable")]
-fn joined_archive_attests_the_continued_chain() {
-    let heights = create_joined_archive().run_check(CheckDepth::Contents).archived_heights;
-    let is_attested = heights.iter().any(|run| run.contains(&9));
-    assert!(is_attested, "the blocks above the abandoned chain are unavailable");
-}
-
-/// B1084. Offline commands rely on the inventory, and only an inspection compares adjacent segments.
-#[test]
-#[should_panic(expected = "an abandoned block counts as proven")]
-fn joined_archive_proves_no_abandoned_block_after_the_upgrade() {
-    let archiver = &create_joined_archive().archiver;
-    archiver.watch_location().unwrap();
-    _ = archiver.upload_segments();
-    archiver.watch_location().unwrap();
-    let is_proven = archiver.store.list_proven_heights().unwrap().contains(&3);
-    assert!(!is_proven || archiver.store.has_diverged(), "an abandoned block counts as proven");
 }

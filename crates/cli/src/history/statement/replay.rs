@@ -54,17 +54,13 @@ pub(super) struct Replay<'a> {
 impl HistoryArguments {
     pub(super) fn open_replay<'a>(&self, cluster: &'a Cluster) -> Result<Option<Replay<'a>>> {
         let reader: Arc<dyn HistoryReader> = match (&self.home, self.archive.as_deref()) {
-            (Some(home), location) => {
-                let history = StoredHistory::open(home, location)?;
-                check_divergence(&history.archives)?;
-                history.reader
-            }
+            (Some(home), location) => StoredHistory::open(home, location)?.reader,
             (None, Some(location)) => {
                 let config =
                     ArchiveConfig { location: location.into(), ..ArchiveConfig::default() };
                 let cluster_id = cluster.get_committee().cluster_id;
-                let archives = Archives::open(&config, true, cluster_id, None)?;
-                check_divergence(&archives)?;
+                let mut archives = Archives::open(&config, true, cluster_id, None)?;
+                archives.hide_disputed_segments(cluster_id, None)?;
                 archives.create_reader(cluster_id).context("--archive names no archive")?
             }
             (None, None) => {
@@ -86,15 +82,6 @@ impl HistoryArguments {
             currency: cluster.get_currency().or(previous_currency.flatten()),
         }))
     }
-}
-
-/// The blocks of an abandoned chain have valid certificates too, so a replay would accept them.
-fn check_divergence(archives: &Archives) -> Result<()> {
-    ensure!(
-        !archives.current.as_ref().is_some_and(|archive| archive.store.has_diverged()),
-        "the archive has blocks of an abandoned chain; name another one with --archive"
-    );
-    Ok(())
 }
 
 fn read_signed_summary(

@@ -45,6 +45,18 @@ impl Archives {
         Ok(Self { current: Some(SegmentArchive { store, bank }), legacy })
     }
 
+    /// The blocks of an abandoned chain have valid certificates too, so they must read as missing.
+    pub fn hide_disputed_segments(
+        &mut self,
+        cluster_id: Digest,
+        data_directory: Option<&dyn HistoryReader>,
+    ) -> Result<()> {
+        if let Some(archive) = &mut self.current {
+            archive.store = archive.store.hide_disputed_segments(cluster_id, data_directory)?;
+        }
+        Ok(())
+    }
+
     pub fn create_reader(&self, cluster_id: Digest) -> Option<Arc<dyn HistoryReader>> {
         let current = (self.current.iter()).map(|archive| {
             Arc::new(ArchiveReader::new(Arc::new(archive.store.clone()), cluster_id)) as _

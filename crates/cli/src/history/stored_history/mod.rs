@@ -38,7 +38,7 @@ impl SourceArguments {
         StoredHistory::open(&self.home.home_directory, self.archive.as_deref())
     }
 
-    /// Also reads a diverged archive, so that the audit reports its blocks.
+    /// Also reads the blocks of an abandoned chain, so that the audit reports them.
     pub fn open_audited_history(&self) -> Result<StoredHistory> {
         StoredHistory::open_sources(&self.home.home_directory, self.archive.as_deref(), true)
     }
@@ -124,7 +124,7 @@ fn open_data_directory(
 }
 
 impl StoredHistory {
-    /// Omits the home's archive if that has blocks of another chain, so pruned heights are missing.
+    /// Archived blocks that may belong to an abandoned chain are missing.
     pub fn open(home_directory: &Path, archive_location: Option<&str>) -> Result<Self> {
         Self::open_sources(home_directory, archive_location, false)
     }
@@ -132,7 +132,7 @@ impl StoredHistory {
     fn open_sources(
         home_directory: &Path,
         archive_location: Option<&str>,
-        includes_diverged_archive: bool,
+        includes_disputed_segments: bool,
     ) -> Result<Self> {
         let (config, genesis) = Home::read_public_files(home_directory)?;
         let data_directory = config.data_directory.clone().unwrap_or_default();
@@ -154,8 +154,8 @@ impl StoredHistory {
             let bank = key_history.get_committee().get_bank(member);
             archive.store.check_identity(ArchiveIdentity::new(cluster_id, bank))?;
         }
-        if copy.is_none() && !includes_diverged_archive {
-            archives.current.take_if(|archive| archive.store.has_diverged());
+        if !includes_disputed_segments {
+            archives.hide_disputed_segments(cluster_id, Some(&*directory))?;
         }
         let mut reader: Arc<dyn HistoryReader> = directory.clone();
         if let Some(archive_reader) = archives.create_reader(cluster_id) {
