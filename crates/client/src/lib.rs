@@ -125,7 +125,7 @@ pub enum ClientError {
     )]
     SlowClock,
     #[error(
-        "a replica has block {0}, but a later gap in the history leaves it without a proof; f + 1 archives can supply its rows without events, and `wulan rebuild-statement` needs one"
+        "a replica has block {0}, but a later gap in the history leaves it without a proof; f + 1 archives can supply its rows, and `wulan rebuild-statement` needs one"
     )]
     UnprovableBlock(Height),
     #[error("a replica's receipt at {0} is signed with retired keys, and is not in the ledger")]

@@ -151,7 +151,8 @@ impl Verifier {
             }
             (QueryKind::ProvenFeed(query), QueryAnswer::FeedPage(page)) => {
                 page.verify_rows(&self.cluster_id, query)
-                    && self.verify_current_certificate(page.get_certificate())
+                    && (query.accepts_unproven_page()
+                        || self.verify_current_certificate(page.get_certificate()))
             }
             (QueryKind::ProvenFeed(query), QueryAnswer::Summary(latest)) => {
                 query.get_start().height < latest.summary.first_height

@@ -118,6 +118,35 @@ async fn a_block_without_a_proof_is_not_too_old() {
     }
 }
 
+#[tokio::test]
+async fn rows_without_a_proof_need_equal_pages_of_more_than_f_members() {
+    // Member 0 makes up other rows, and the members below `first_source` lack the blocks.
+    for first_source in [2, 3] {
+        let keys = servers::start_refusing_servers(move |keyring, kind| match kind {
+            QueryKind::LatestSummary => Ok(servers::create_upgraded_summary(keyring, 9)),
+            QueryKind::ProvenFeed(query)
+                if query.accepts_unproven_page()
+                    && !(1..first_source).contains(&keyring.own_id) =>
+            {
+                let mut chain = TestChain::new(testing::TestCluster::new(4), 0);
+                let amount = if keyring.own_id == 0 { 99 } else { 7 };
+                (0..3)
+                    .for_each(|_| chain.append_block(0, vec![create_transfer_entry(2, 0, amount)]));
+                Ok(QueryAnswer::FeedPage(chain.create_feed_page(query).into()))
+            }
+            _ => Err(Refusal::TooOld),
+        });
+        let client = create_client(&keys.await, SHORT_TIMEOUT);
+        let contents = FeedContents::Rows;
+        let options = FeedOptions { with_events: true, contents, ..FeedOptions::default() };
+        let result = client.stream_feed(FEED, options).receive_page().await.unwrap();
+        let entries =
+            result.ok().map(|own| Vec::from_iter(own.page.rows.into_iter().map(|row| row.entry)));
+        assert_eq!(entries, (first_source == 2).then(|| vec![create_transfer_entry(2, 0, 7); 3]));
+        assert!(client.read_page(FEED, create_position(1), UNPROVEN_ROW_LIMIT).await.is_err());
+    }
+}
+
 fn create_resolution(committee: &Committee) -> Entry {
     let (from, to, amount) = create_transfer_entry(2, 0, 1).operation.get_transfer().unwrap();
     let transfer = ReferencedTransfer::new(from, to, amount, "A".parse().unwrap(), TEXT);

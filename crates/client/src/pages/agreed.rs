@@ -2,7 +2,8 @@
 
 use tokio::time::Instant;
 use wulan_types::{
-    EntryPosition, FeedQuery, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, Threshold,
+    EntryPosition, FeedQuery, Height, MAX_PAGE_ROWS, Page, PageScope, QueryAnswer, QueryKind,
+    Threshold, UNPROVEN_ROW_LIMIT,
 };
 
 use super::{PageRequest, get_rows_before, truncate_page};
@@ -43,6 +44,13 @@ fn list_pages<'a>(poll: &'a ReplicaPoll) -> Vec<&'a Page> {
     poll.list_answers().into_iter().filter_map(get_page).collect()
 }
 
+/// A gap follows such a page, so it is never complete.
+fn convert_feed_page(answer: &QueryAnswer) -> Option<Page> {
+    let QueryAnswer::FeedPage(page) = answer else { return None };
+    let rows = page.clone().into_rows().map(|(row, _)| row).collect();
+    Some(Page { rows, next: page.get_end(), is_complete: false })
+}
+
 /// Returns whether f + 1 of the answers are from correct replicas.
 fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
     poll.list_answers().len() >= poll.get_threshold(Threshold::Liveness)
@@ -51,12 +59,12 @@ fn has_quorum_of_answers(poll: &ReplicaPoll) -> bool {
 /// Returns the page that the results of `poll` justify so far. A complete one covers `min_height`.
 fn select_page(
     poll: &ReplicaPoll,
+    pages: &[&Page],
     start: EntryPosition,
     latest_position: Option<EntryPosition>,
     min_height: Height,
 ) -> Option<Page> {
-    let pages = list_pages(poll);
-    let mut prefix = find_common_prefix(&pages, poll.get_threshold(Threshold::ExecutionResult))?;
+    let mut prefix = find_common_prefix(pages, poll.get_threshold(Threshold::ExecutionResult))?;
     prefix.is_complete |= latest_position.is_some_and(|end| prefix.next >= end);
     prefix.is_complete &= prefix.next.height > min_height;
     // A faulty replica among the first f + 1 could keep every prefix short, or raise `latest_position`.
@@ -101,6 +109,30 @@ impl Client {
         }
     }
 
+    /// Reads the start of a bank's page with events, for which no replica has a proof.
+    pub(super) async fn read_agreed_events(
+        &self,
+        request: PageRequest,
+    ) -> Result<Page, ClientError> {
+        let (row_limit, start) = (UNPROVEN_ROW_LIMIT, request.query.get_start());
+        let query =
+            FeedQuery { row_limit, with_remittances: false, max_wait_ms: 0, ..request.query };
+        let home = self.select_page_home(request.scope);
+        let mut poll = ReplicaPoll::with_home(self, QueryKind::ProvenFeed(query), home);
+        loop {
+            poll.receive_result().await?;
+            let pages =
+                Vec::from_iter(poll.list_answers().into_iter().filter_map(convert_feed_page));
+            if let Some(mut page) = select_page(&poll, &Vec::from_iter(&pages), start, None, 0) {
+                if let Some(row) = page.rows.get(request.query.get_row_limit()) {
+                    let end = row.position;
+                    truncate_page(&mut page, end);
+                }
+                return Ok(page);
+            }
+        }
+    }
+
     fn start_page_poll(
         &self,
         scope: PageScope,
@@ -127,9 +159,10 @@ impl Client {
         let mut poll = self.start_page_poll(scope, start, row_limit);
         loop {
             poll.receive_result().await?;
-            if let Some(page) = select_page(&poll, start, *latest_position, min_height) {
+            let pages = list_pages(&poll);
+            if let Some(page) = select_page(&poll, &pages, start, *latest_position, min_height) {
                 let threshold = poll.get_threshold(Threshold::ExecutionResult);
-                let position = find_latest_position(&list_pages(&poll), threshold);
+                let position = find_latest_position(&pages, threshold);
                 *latest_position = position.into_iter().chain(*latest_position).min();
                 return Ok(page);
             }

@@ -318,11 +318,12 @@ impl Client {
     /// Reads a page that every member refuses to prove. Lost blocks can break the path from a retired
     /// committee's header to a current one.
     async fn read_unproven_page(&self, request: PageRequest) -> Result<Page, ClientError> {
-        if !request.with_events {
-            match self.read_agreed_page(request).await {
-                Err(ClientError::Refused(Refusal::TooOld)) => {}
-                result => return result,
-            }
+        let result = match request.with_events {
+            true => self.read_agreed_events(request).await,
+            false => self.read_agreed_page(request).await,
+        };
+        if !matches!(result, Err(ClientError::Refused(Refusal::TooOld))) {
+            return result;
         }
         let start = request.query.get_start();
         self.read_unconfirmed_page(request.scope, start, 1).await?;

@@ -274,7 +274,9 @@ impl Client {
         &self,
         request: PageRequest,
     ) -> Result<Option<VerifiedPage>, ClientError> {
-        let query = request.query;
+        // A caller's limit must not be `UNPROVEN_ROW_LIMIT`.
+        let query = FeedQuery { row_limit: request.query.get_row_limit() as u32, ..request.query };
+        let request = PageRequest { query, ..request };
         if query.get_start().height < self.0.state.lock().feed_source.first_proven_height {
             return Ok(None);
         }

@@ -109,7 +109,12 @@ impl FeedRead {
                 CertifiedSummary::new(&self.latest.block, self.latest.certificate.clone())
         {
             let height = anchor.header.height;
-            page.anchor_proof = read_block_proof(history, &keyring.committee, height, latest)?;
+            page.anchor_proof = match read_block_proof(history, &keyring.committee, height, latest)
+            {
+                // No proof crosses a gap.
+                Err(_) if self.query.accepts_unproven_page() => None,
+                result => result?,
+            };
         }
         page.is_complete = self.is_current && page.get_end().height > latest_height;
         Ok(Some((page, draft.missing_payloads)))

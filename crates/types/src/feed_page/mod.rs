@@ -23,6 +23,10 @@ use crate::{
 /// The most rows in one [`FeedPage`].
 pub const MAX_FEED_PAGE_ROWS: u32 = 10_000;
 
+/// The `row_limit` that also accepts a page without a proof from a current header. A replica of
+/// release 0.5.0 takes it for the maximum, and refuses such a page.
+pub const UNPROVEN_ROW_LIMIT: u32 = 1 << 31;
+
 /// Asks for the debits and credits of all accounts of `bank`, from `start` on.
 #[derive(
     Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
@@ -53,6 +57,11 @@ impl FeedQuery {
     /// Returns `start`. Every position at height 0 stands for the start of block 1.
     pub fn get_start(&self) -> EntryPosition {
         self.start.max(EntryPosition { height: 1, index: 0 })
+    }
+
+    /// Such a page counts only as far as f + 1 replicas have equal rows.
+    pub fn accepts_unproven_page(&self) -> bool {
+        self.row_limit == UNPROVEN_ROW_LIMIT
     }
 
     pub fn get_row_limit(&self) -> usize {

@@ -1,13 +1,10 @@
-"""Open bugs. Each test is expected to fail at its last assertion, and at no other."""
+"""Blocks before a gap in all archives, whose signers have replaced their keys."""
 
 import json
+import shutil
 import signal
 
-import pytest
-
 from .cluster import Cluster
-
-UNPROVABLE = "the archived credit is unreadable"
 
 
 def replace_replica_keys(cluster, member):
@@ -39,9 +36,6 @@ def read_first_references(cluster):
     return [row["reference"] for page in pages for row in page.get("rows", [])], output
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.RaisesExc(AssertionError, match=f"^{UNPROVABLE}"), reason="B841"
-)
 def test_events_below_a_gap_stay_readable_after_key_changes(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         cluster.start_members(cluster.members)
@@ -66,4 +60,11 @@ def test_events_below_a_gap_stay_readable_after_key_changes(tmp_path):
         cluster.stop_replicas([1], signal.SIGTERM)
         cluster.start_replicas([1])
         references, output = read_first_references(cluster)
-    assert references == expected, f"{UNPROVABLE}: {output}"
+        assert references == expected, output
+
+        cluster.stop_archives([1], signal.SIGTERM)
+        shutil.rmtree(cluster.get_home(1) / "archive")
+        cluster.expect_exit(0, 1, "archive", "init")
+        cluster.start_archives([1])
+        search = ("find-payment", "--bank", 0, "--reference", expected[0])
+        cluster.wait_until("the restore", lambda: cluster.run_command(1, *search).returncode == 0)
