@@ -122,7 +122,7 @@ def test_a_lookup_raises_the_failure_of_its_token(network, token):
 
 @pytest.fixture
 def slow_key_path(network, token, tmp_path, monkeypatch):
-    """An enrolled key whose calls outside the main thread outlast a command's wait for its tasks."""
+    """A key whose calls outside the main thread outlast a command's wait for its tasks."""
     path = network.enrol_token_key(0, tmp_path / f"{tmp_path.name}.key")
     path.write_text(json.dumps(json.loads(path.read_text()) | {"module": str(token.path)}))
     monkeypatch.setenv("SLOW_CALL_MS", "1500")
