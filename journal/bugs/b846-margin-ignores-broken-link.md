@@ -6,7 +6,7 @@
 
 **Cause.** The margin used only the own links.
 
-**Fix.** `Progress` already lists the peers whose large probes do not arrive. It now also lists those that have been silent for 4 s, unless they are more than f. Each replica takes a vertex cover of the
+**Fix.** `Progress` already lists the peers whose large probes do not arrive. It now also lists those that have been silent for 4 s, unless they are more than f. Each replica takes a [minimum](b1552-margin-counts-too-many-members.md) vertex cover of the
 links that working members report, and counts it as `link_broken`. That needs no new message, and 0.5.0 draws a conclusion only from f + 1 such claims, which is then true.
 
 **Cost.** A liar can lower the margin by one, as it can by claiming to be unhealthy. With a single link, the status may name either end. A link between two replicas of 0.5.0 stays unseen.

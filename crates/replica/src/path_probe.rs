@@ -5,6 +5,7 @@ use wulan_types::{IntervalLimit, Micros, Recipients, ReplicaId, ReplicaSet, SECO
 use crate::PeerMessage;
 use crate::context::Context;
 use crate::peers::Peer;
+use crate::vertex_cover::find_vertex_cover;
 
 const PROBE_INTERVAL: Micros = 10 * SECOND;
 const PROBE_TIMEOUT: Micros = 35 * SECOND;
@@ -66,26 +67,18 @@ pub(crate) fn has_lost_probes(context: &Context, id: ReplicaId) -> bool {
         >= committee.get_threshold(Threshold::Timeout)
 }
 
-/// Returns members without which the other `members` all hear each other. It takes the one with the
-/// most broken links first, so a liar's claims cost only one member.
+/// Returns the fewest members without which the other `members` all hear each other, so that each
+/// liar's claims cost only one member.
 pub(crate) fn cover_broken_links(context: &Context, members: ReplicaSet) -> ReplicaSet {
-    let mut links = Vec::new();
+    let mut neighbours = vec![ReplicaSet::default(); context.get_committee().get_size()];
     for member in members.list_members() {
-        let peers = get_claim(context, member).list_members();
-        let peers = peers.filter(|&peer| peer != member && members.contains(peer));
-        links.extend(peers.map(|peer| [member.min(peer), member.max(peer)]));
+        let peers = get_claim(context, member).intersect(members).list_members();
+        for peer in peers.filter(|&peer| peer != member) {
+            neighbours[usize::from(member)].insert(peer);
+            neighbours[usize::from(peer)].insert(member);
+        }
     }
-    links.sort_unstable();
-    links.dedup();
-    let mut cover = ReplicaSet::default();
-    while !links.is_empty()
-        && let Some(member) = (members.list_members())
-            .max_by_key(|member| links.iter().filter(|link| link.contains(member)).count())
-    {
-        cover.insert(member);
-        links.retain(|link| !link.contains(&member));
-    }
-    cover
+    find_vertex_cover(&neighbours)
 }
 
 /// A live peer sends every 50 ms, and an idle one every 600 ms.

@@ -72,6 +72,18 @@ fn broken_link_between_two_other_members_uses_up_the_margin() {
     }
 }
 
+/// The member with the most broken links, 6, is in no minimum cover.
+#[test]
+fn broken_links_of_two_members_cost_two_faults() {
+    let mut plan = create_plan(7, Policy::Fixed(ProtocolKind::Pbft), 8 * SECOND);
+    for (sources, target) in [([5, 6], 0), ([4, 6], 1)] {
+        let partition = create_partition(&sources, &[target], Traffic::All);
+        add_disruption(&mut plan, SECOND..8 * SECOND, partition);
+    }
+    let status = &collect_statuses(&plan, |_| {})[2];
+    assert_eq!(status.fault_margin, 0, "{:?}", status.member_health);
+}
+
 /// With another member stopped, it would be the median, and new requests would be refused.
 #[test]
 fn clock_that_is_two_seconds_slow_uses_up_the_margin() {
