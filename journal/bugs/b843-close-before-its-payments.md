@@ -22,8 +22,9 @@ A cursor of 0.5.0 means "every row up to here", and none describes a hub that ha
 
 - **Cause.** Pages of blocks before rules version 5 have only postings.
 - **Fix.** A stream over such blocks takes each day's last height from f + 1 replicas. The first step of a statement states it, so the query is one that 0.5.0 answers, and needs no admin key.
-- **Cost.** One query for each old day. The event has no `time`. It is still missing if the first blocks of its day are gone and no later day has closed.
+- **A pruned day.** That first step was refused if the day's first block was gone, so the last closed day had no event. The heights are in the ledger's state, so a replica now answers the step, and refuses the next one.
+- **Cost.** One query for each old day, and one more before a pruned day's statement is refused. The event has no `time`. A pruned day needs f + 1 replicas of 0.6.0.
 
 ## Tests
 
-`close_follows_its_block_once_wherever_pages_end_and_the_hub_resumes`, `hub_that_changes_between_releases_neither_misses_a_close_nor_gets_it_twice` and `each_old_day_closes_in_the_page_that_passes_its_last_block`.
+`close_follows_its_block_once_wherever_pages_end_and_the_hub_resumes`, `the_last_closed_day_has_its_heights_after_its_blocks_are_pruned`, `hub_that_changes_between_releases_neither_misses_a_close_nor_gets_it_twice` and `each_old_day_closes_in_the_page_that_passes_its_last_block`.

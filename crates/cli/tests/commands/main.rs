@@ -5,6 +5,7 @@
 mod audit;
 mod block_secrets;
 mod business_day;
+mod day_heights;
 mod deployment;
 mod feeds;
 mod harness;

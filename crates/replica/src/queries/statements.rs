@@ -131,9 +131,14 @@ impl SummaryRead {
             {
                 return Ok(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
             }
-            let page = history
-                .read_timed_page(summary.scope, *next, MAX_PAGE_ROWS)
-                .map_err(get_refusal)?;
+            let result = history.read_timed_page(summary.scope, *next, MAX_PAGE_ROWS);
+            let page = match (result.map_err(get_refusal), self) {
+                // A day's heights outlast its blocks, and a gateway needs them for its `close`.
+                (Err(Refusal::TooOld), Self::Start { bounds: Bounds::Heights(..), .. }) => {
+                    return Ok(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()));
+                }
+                (result, _) => result?,
+            };
             let rows = page.rows.iter().take_while(|row| row.position.height <= *anchor_height);
             for posting in rows.filter_map(Posting::from_row) {
                 let change = posting.get_change(summary.scope);
