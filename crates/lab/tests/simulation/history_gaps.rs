@@ -90,7 +90,8 @@ fn run_restore(
             for certificate in
                 certificates.filter(|certificate| certificate.header.height < *lost_heights.start())
             {
-                certificate.header.ledger_time += u64::from(forger == Some(transit.from));
+                // With the real parent digest, a forged header would vouch for that parent.
+                certificate.header.parent.0[0] ^= u8::from(forger == Some(transit.from));
                 let digest = certificate.header.compute_digest(&transit.keys.committee.cluster_id);
                 let signers = match (certificate.header.height < first_signed_height, transit.from)
                 {
