@@ -6,7 +6,9 @@
 
 **Cause.** The fixes of [B846](b846-margin-ignores-broken-link.md) and [B869](b869-plaintext-is-not-reported.md) added variants to two enums of `GET /status`, which that release decodes strictly.
 
-**Fix.** `member_health` lists such a member as `silent`, and its label in `member_notes`, which is free text, stays `link_broken`. The plaintext report is only in the new field `plaintext` and in `summary`. Tables, metrics and the timeline are as before.
+**Fix.** That command is recognised by its request, which has no header but `Host`. It gets such a member as `silent`, and no such warning, but prints both from the free text of `member_notes` and `summary`. The new command sends `Accept`.
+
+**A wrong first fix** removed both values for every client. A monitor that watches `warnings` then missed the plaintext, and B869's script failed again.
 
 The other differences from 0.5.0:
 
@@ -19,6 +21,6 @@ The other differences from 0.5.0:
 | The commands' own JSON output | No release reads it. |
 | A `deadline` or `accepted_at` from 2^53 on is a string in JSON ([B907](b907-distant-deadline.md)) | It is affected: it cannot parse a stored receipt or statement with such a time, and says so. No spelling suits both it and parsers that round. |
 
-**Cost.** A program that reads only `member_health` cannot tell a broken link from a silent member.
+**Cost.** Another client that sends only `Host` gets the old values too.
 
-**Test.** `the_status_has_no_health_or_warning_that_release_5_lacks`. It also fails for any variant that is added later.
+**Test.** `only_the_request_of_release_5_gets_a_broken_link_as_silent`. `the_status_has_no_health_or_warning_that_release_5_lacks` also fails for any variant that is added later.

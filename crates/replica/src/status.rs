@@ -118,7 +118,6 @@ pub struct ReplicaStatus {
     pub fault_margin: i64,
     /// The margin ignores damage that is younger than this, the oldest scrub of a healthy member.
     pub scrub_age_s: u64,
-    #[serde(serialize_with = "serialize_member_health")]
     pub member_health: Vec<MemberHealth>,
     /// The latest decided epoch. The next four fields describe it.
     pub epoch: Epoch,
@@ -174,17 +173,6 @@ pub enum MemberHealth {
     LinkBroken,
     /// It has new keys or has rejoined, but some member has yet to reach its first epoch since.
     RepairPending,
-}
-
-/// Writes `LinkBroken` as `silent`, since `wulan status` of 0.5.0 fails on an unknown value.
-fn serialize_member_health<S: serde::Serializer>(
-    member_health: &[MemberHealth],
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_seq(member_health.iter().map(|&health| match health {
-        MemberHealth::LinkBroken => MemberHealth::Silent,
-        health => health,
-    }))
 }
 
 /// Why requests do not settle at this replica.

@@ -20,7 +20,10 @@ pub async fn fetch_status(address: SocketAddr) -> Result<NodeStatus> {
         let socket = TokioIo::new(TcpStream::connect(address).await?);
         let (mut sender, connection) = hyper::client::conn::http1::handshake(socket).await?;
         tokio::spawn(connection);
-        let request = hyper::Request::get("/status").header("host", address.to_string());
+        let request = hyper::Request::get("/status")
+            .header("host", address.to_string())
+            // Without a second header, the replica takes this for the command of 0.5.0.
+            .header("accept", "application/json");
         let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
         let code = response.status();
         let body = Limited::new(response.into_body(), MAX_STATUS_BYTES).collect().await;

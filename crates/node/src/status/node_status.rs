@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wulan_archive::ArchiveStatus;
 use wulan_network::{EgressStatistics, LinkStatistics};
-use wulan_replica::ReplicaStatus;
+use wulan_replica::{MemberHealth, ReplicaStatus};
 use wulan_storage::HistoryHealth;
 use wulan_types::{Digest, Micros, Policy};
 
@@ -23,7 +23,6 @@ pub struct NodeStatus {
     pub member_names: Vec<String>,
     /// Whether requests settle, and if not why, and which members are not healthy, as a sentence.
     pub summary: String,
-    #[serde(serialize_with = "serialize_warnings")]
     pub warnings: BTreeMap<Warning, String>,
     pub member_notes: Vec<MemberNotes>,
     /// Whether the members that it does not hear form a quorum, which may be settling without it.
@@ -59,20 +58,24 @@ pub struct NodeStatus {
     pub history: HistoryHealth,
 }
 
-/// Omits `PlaintextOrdered`, since `wulan status` of 0.5.0 fails on an unknown key. The fields
-/// `plaintext` and `summary` report it.
-fn serialize_warnings<S: serde::Serializer>(
-    warnings: &BTreeMap<Warning, String>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
-    serializer.collect_map(warnings.iter().filter(|(key, _)| **key != Warning::PlaintextOrdered))
+impl NodeStatus {
+    /// Removes the enum values on which `wulan status` of 0.5.0 fails. It still prints them, from
+    /// `member_notes` and `summary`.
+    pub fn remove_new_values(&mut self) {
+        self.warnings.remove(&Warning::PlaintextOrdered);
+        for health in &mut self.replica.member_health {
+            if *health == MemberHealth::LinkBroken {
+                *health = MemberHealth::Silent;
+            }
+        }
+    }
 }
 
 /// What the node adds to the replica's view of one member.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct MemberNotes {
-    /// Its health, or a more specific cause: `invalid_signature`, `late`, `link_broken`, or
-    /// `unreachable` and `congested` if this replica's own links can explain it.
+    /// Its health, or a more specific cause: `invalid_signature`, `late`, or `unreachable` and
+    /// `congested` if this replica's own links can explain it.
     pub label: String,
     /// How far it trails the latest height that this replica has heard of, if that is known.
     pub lag_blocks: Option<u64>,

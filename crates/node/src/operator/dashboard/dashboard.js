@@ -116,7 +116,7 @@ function renderPage(status, timeline) {
   replaceContent("title", `Wulan · ${ownName}`);
   replaceContent("identity", `cluster ${status.cluster_name} (${status.cluster_id.slice(0, 12)}), policy ${status.policy}`);
   const isHealthy = status.member_notes.every(({ label }) => label === "healthy")
-    && Object.keys(status.warnings).length === 0 && !status.plaintext && !status.pending_jump && !status.is_space_low && !status.archive?.error;
+    && Object.keys(status.warnings).length === 0 && !status.pending_jump && !status.is_space_low && !status.archive?.error;
   renderState(status.summary, !status.is_ready ? "bad" : isHealthy ? "good" : "warning");
   renderTiles(status, timeline.samples);
   renderCharts(timeline);
