@@ -11,7 +11,7 @@
 The client confirms each receipt that it returns: those of lookups, of reads by position, of a closed day and of a submitted request. Only a page's receipts are instead compared with its verified rows.
 Rust's `Cluster::verify_receipt` fails for retired signers. `wulan return --original-receipt` confirms its file.
 
-A statement is treated like a receipt. `verify-statement` confirms it by new signatures or by a replay, and Python's `verify_statement` and Rust's `Statement::verify_proof` fail. That includes the proof of its currency, which an export now renews.
+A statement is treated like a receipt. `verify-statement` confirms it by new signatures or by a replay, and Python's `verify_statement` and Rust's `Statement::verify_proof` fail. That includes the statement of `--after`, and the proof of its currency, which an export now renews.
 
 **What cannot be fixed.** The ledger still accepts such a receipt as the original of a return. It keeps no old header, and a return has no room for a block proof: a new operation would be a row that terminals of 0.5.0 cannot decode.
 So the forged and the real original give it equal inputs, and refusing both would end the return window of every credit at a key change. Only a key that may debit the credited account can submit that return, and it pays from that account, as it could by a transfer.

@@ -12,7 +12,7 @@ use crate::files::{read_json_file, read_key_file, write_json_file};
 use crate::receipts::{RequestResult, Status};
 
 const RECEIPT_ADVICE: &str = "--key or --block-proof confirms it";
-const STATEMENT_ADVICE: &str = "--key, --home or --archive confirms it";
+const STATEMENT_ADVICE: &str = "--key or a replay of its blocks confirms it";
 
 #[derive(Args)]
 #[command(next_help_heading = "If signers have replaced their keys")]

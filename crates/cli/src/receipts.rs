@@ -66,7 +66,7 @@ impl Status {
 #[derive(Serialize)]
 pub struct RequestResult {
     status: Status,
-    message: String,
+    pub message: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     request_id: Option<String>,
     /// The stable name of a rejection or a refusal.

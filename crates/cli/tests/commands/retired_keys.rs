@@ -114,6 +114,9 @@ fn a_statement_that_a_retired_key_could_have_forged_needs_a_confirmation() {
     }
     let command = "verify-statement real.json --allow-retired-keys";
     assert_eq!(verify_offline(path, command), (Some(0), false));
+    submit_proposal(path, "close-day --day 2", 0..3, 0);
+    let command = "rebuild-statement 0-1 --day 2 --home bank-0 --after forged.json";
+    expect_error(path, command, "the current members sign another statement");
     run_wulan(path, "statement 0-1 --day 1 --output new.json", 0);
     fs::remove_file(currency_path).unwrap();
     assert_eq!(verify_offline(path, "verify-statement new.json"), (Some(0), false));

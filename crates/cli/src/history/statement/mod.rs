@@ -74,6 +74,8 @@ pub struct RebuildArguments {
     history: HistoryArguments,
     #[command(flatten)]
     export: ExportArguments,
+    #[command(flatten)]
+    retired_keys: RetiredKeyArguments,
 }
 
 #[derive(Args)]
@@ -114,12 +116,12 @@ fn report_replay_error(error: anyhow::Error, printer: Printer) -> Result<Exit> {
 }
 
 pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit> {
-    let RebuildArguments { scope, genesis, history, export } = arguments;
+    let RebuildArguments { scope, genesis, history, export, retired_keys } = arguments;
     let period = export.get_period()?.context("--day or --from is required")?;
     let cluster = genesis.open_cluster()?;
     check_bank(&cluster, scope.get_bank())?;
     let writer = StatementWriter::new(&export, printer)?;
-    let mut replay = history.open_replay(&cluster)?.context("--home is required")?;
+    let mut replay = history.open_replay(&cluster, &retired_keys)?.context("--home is required")?;
     let rebuild = || {
         let summary = replay.compute_summary(scope, period)?;
         if writer.needs_currency() {
@@ -147,7 +149,7 @@ pub fn run_rebuild(arguments: RebuildArguments, printer: Printer) -> Result<Exit
 pub fn run_verify(arguments: VerifyArguments, printer: Printer) -> Result<Exit> {
     let VerifyArguments { path, genesis, history, retired_keys } = arguments;
     let cluster = genesis.open_cluster()?;
-    let replay = history.open_replay(&cluster)?;
+    let replay = history.open_replay(&cluster, &retired_keys)?;
     let file =
         std::fs::File::open(&path).with_context(|| format!("cannot read {}", path.display()))?;
     let verify_file = || {

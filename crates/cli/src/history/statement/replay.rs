@@ -15,6 +15,7 @@ use wulan_types::{
     Posting, PostingVerifier, Signable, StatementError, StatementSummary,
 };
 
+use crate::confirmation::RetiredKeyArguments;
 use crate::history::stored_history::{Archives, StoredHistory};
 
 #[derive(Args)]
@@ -52,7 +53,11 @@ pub(super) struct Replay<'a> {
 }
 
 impl HistoryArguments {
-    pub(super) fn open_replay<'a>(&self, cluster: &'a Cluster) -> Result<Option<Replay<'a>>> {
+    pub(super) fn open_replay<'a>(
+        &self,
+        cluster: &'a Arc<Cluster>,
+        retired_keys: &RetiredKeyArguments,
+    ) -> Result<Option<Replay<'a>>> {
         let reader: Arc<dyn HistoryReader> = match (&self.home, self.archive.as_deref()) {
             (Some(home), location) => StoredHistory::open(home, location)?.reader,
             (None, Some(location)) => {
@@ -70,7 +75,7 @@ impl HistoryArguments {
         };
         let history = KeyHistory::clone(&cluster.get_key_history());
         let previous = self.after.as_ref().map(|path| {
-            read_signed_summary(path, cluster)
+            read_signed_summary(path, cluster, retired_keys)
                 .with_context(|| format!("--after {}", path.display()))
         });
         let (previous, previous_currency) = previous.transpose()?.unzip();
@@ -86,11 +91,17 @@ impl HistoryArguments {
 
 fn read_signed_summary(
     path: &Path,
-    cluster: &Cluster,
+    cluster: &Arc<Cluster>,
+    retired_keys: &RetiredKeyArguments,
 ) -> Result<(StatementSummary, Option<Currency>)> {
     let check = super::file::read_statement_file(File::open(path)?, cluster.get_genesis())?;
     check.verify_signatures(&cluster.get_committee())?;
     check.verify_currency(&cluster.get_committee())?;
+    let doubt =
+        retired_keys.find_statement_doubt(cluster, &check.certificate, check.currency.as_ref())?;
+    if let Some(result) = doubt {
+        anyhow::bail!(result.message);
+    }
     Ok((check.certificate.summary, check.currency.map(|currency| currency.value)))
 }
 
