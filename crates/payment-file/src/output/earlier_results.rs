@@ -68,8 +68,9 @@ impl EarlierResults {
         self.sheet.read_filled_row(&mut self.row)
     }
 
-    pub fn find_input_column(&self, name: &str) -> Option<usize> {
-        find_columns(&self.sheet.header, name).first().copied()
+    /// The results do not show which of them their run has ignored.
+    pub fn find_input_columns(&self, name: &str) -> Vec<usize> {
+        find_columns(&self.sheet.header, name)
     }
 
     /// The input's columns come first, and may have the same names.

@@ -2,6 +2,7 @@
 
 mod earlier_results;
 mod file_lock;
+mod payment_keys;
 mod permissions;
 mod repeated_rows;
 mod replacement;
@@ -22,7 +23,7 @@ use self::earlier_results::{
     EarlierResults, find_unpaid_file, get_original_path, has_old_results, read_reported_references,
 };
 pub use self::file_lock::FileLock;
-use self::repeated_rows::check_repeated_rows;
+use self::repeated_rows::{RunKind, check_repeated_rows};
 use self::replacement::{archive_file, find_numbered_path, replace_file};
 use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
@@ -105,20 +106,23 @@ fn check_unescaped_reference(
     Ok(())
 }
 
-/// Fails if `plan` is of a new CSV at `path` that may pay earlier rows under new references.
+/// Fails if `plan` is of a CSV at `path` that may pay another list's rows under new references.
 /// `repeated_lists` names, as `ID@DATE`, the lists whose rows it repeats on purpose.
 pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Result<()> {
-    let (Source::Csv(identity), true) = (&plan.list.source, plan.is_new_list()) else {
-        return Ok(());
+    let Source::Csv(identity) = &plan.list.source else { return Ok(()) };
+    let run = match plan.declared_at {
+        _ if plan.is_new_list() => RunKind::NewList,
+        Some(position) if plan.has_rows_to_send() => RunKind::Rerun(position.height),
+        _ => return Ok(()),
     };
     for (row, result) in plan.list.rows.iter().zip(&plan.results) {
-        if result.status == RowStatus::NotSent {
+        if plan.is_new_list() && result.status == RowStatus::NotSent {
             check_unescaped_reference(row, identity)?;
         }
     }
     let indexes = (0..plan.results.len()).filter(|&index| plan.results[index].needs_request());
     let (paths, indexes) = (OutputPaths::new(path)?, Vec::from_iter(indexes));
-    check_repeated_rows(&paths, (&plan.list, identity), &indexes, None, repeated_lists)
+    check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)
 }
 
 /// Like [`Plan::read_statuses`], but results beside `path` can show that release 0.5.0 began `list`.
@@ -258,7 +262,7 @@ impl OutputFiles {
             &self.paths,
             (list, identity),
             &indexes,
-            Some(&references),
+            RunKind::Offer(&references),
             repeated_lists,
         )
         .or_else(|error| archive_file(path).and(Err(error)))?;

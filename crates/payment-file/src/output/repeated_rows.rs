@@ -1,4 +1,4 @@
-//! Stops a new list that repeats the rows of another list at its path.
+//! Stops a list that repeats the rows of another list at its path.
 //!
 //! The ledger cannot tell such a list from further payments. A copy whose id or date was changed
 //! keeps the other of the two.
@@ -8,31 +8,16 @@ use std::iter::successors;
 use std::path::Path;
 
 use anyhow::{Result, bail};
-use wulan_types::AccountId;
+use wulan_types::Height;
 
 use super::OutputPaths;
 use super::earlier_results::{EarlierResults, fold_text, visit_results};
+use super::payment_keys::{PaymentColumns, PaymentKey, fold_references, fold_remittances};
 use super::results::{format_added_id, strip_added_suffix, strip_unpaid_suffix};
-use crate::AmountFormat;
 use crate::csv_input::REFERENCE_COLUMN;
 use crate::csv_input::sheet::find_columns;
 use crate::list::{CsvIdentity, PaymentList, Row, is_generated_reference};
-use crate::spreadsheet::{escape_cell, may_be_reformatted};
-
-/// A spreadsheet rounds a number to this many digits.
-const SIGNIFICANT_DIGITS: usize = 15;
-
-/// The accounts, the amount and the folded remittance.
-type PaymentKey = (AccountId, AccountId, u64, String);
-
-/// Returns what a spreadsheet keeps of an own reference, or `None` if it could become any other.
-/// A generated reference of an offered file also gets `None`, because it tells no two payments apart.
-fn fold_reference(text: &str) -> Option<String> {
-    if !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit()) {
-        return Some(text.trim_start_matches('0').chars().take(SIGNIFICANT_DIGITS).collect());
-    }
-    (!may_be_reformatted(text) && !is_generated_reference(text)).then(|| fold_text(text))
-}
+use crate::spreadsheet::escape_cell;
 
 fn strip_unpaid_suffixes(id: &str) -> &str {
     strip_unpaid_suffix(id).map_or(id, strip_unpaid_suffixes)
@@ -46,19 +31,34 @@ fn is_source_list(id: &str, offer_id: &str) -> bool {
     unpaid_ids.chain(added_ids).any(|own| fold_text(own) == fold_text(id))
 }
 
+/// Returns whether the list `id` is `source_id`, or was offered by it or by one of its offers.
+fn is_offer_of(id: &str, source_id: &str) -> bool {
+    successors(Some(id), |own| strip_added_suffix(own).or_else(|| strip_unpaid_suffix(own)))
+        .any(|own| fold_text(own) == fold_text(source_id))
+}
+
 /// Returns whether the generated references of the list `id` and of the offer `offer_id` follow from
 /// the same rows. Those of a list's added rows and of its unpaid rows do not.
 fn has_common_rows(id: &str, offer_id: &str) -> bool {
     fold_text(strip_unpaid_suffixes(id)) == fold_text(strip_unpaid_suffixes(offer_id))
-        || successors(Some(id), |own| strip_added_suffix(own).or_else(|| strip_unpaid_suffix(own)))
-            .any(|own| fold_text(own) == fold_text(offer_id))
+        || is_offer_of(id, offer_id)
+}
+
+/// Why rows are compared.
+#[derive(Clone, Copy)]
+pub(super) enum RunKind<'a> {
+    NewList,
+    /// Of a list that was declared at this height.
+    Rerun(Height),
+    /// They are about to be offered, and the list's other rows have these references.
+    Offer(&'a HashSet<String>),
 }
 
 /// The rows that a run would pay, and the latest other list that may have paid each.
 struct Comparison<'a> {
     list: &'a PaymentList,
     identity: &'a CsvIdentity,
-    declared_references: Option<&'a HashSet<String>>,
+    run: RunKind<'a>,
     /// The row indexes by their folded references. A derived reference has none.
     rows: HashMap<PaymentKey, HashMap<Option<String>, Vec<usize>>>,
     /// The name and the results path of each list that was compared.
@@ -68,24 +68,23 @@ struct Comparison<'a> {
 }
 
 impl<'a> Comparison<'a> {
-    fn new(
-        list: &'a PaymentList,
-        identity: &'a CsvIdentity,
-        declared_references: Option<&'a HashSet<String>>,
-    ) -> Self {
+    fn new(list: &'a PaymentList, identity: &'a CsvIdentity, run: RunKind<'a>) -> Self {
         let (rows, other_lists, repeats) = Default::default();
-        Self { list, identity, declared_references, rows, other_lists, repeats }
+        Self { list, identity, run, rows, other_lists, repeats }
     }
 
     fn index_rows(&mut self, row_indexes: &[usize]) {
-        let column = find_columns(self.list.get_header(), "remittance").first().copied();
+        let columns = find_columns(self.list.get_header(), "remittance");
         for &index in row_indexes {
-            let text = column.and_then(|column| self.list.list_cells(index).nth(column));
             let Row { payment: own, reference, .. } = &self.list.rows[index];
-            let key = (own.from, own.to, own.amount, fold_text(text.unwrap_or_default()));
-            let reference = fold_reference(reference.as_str())
-                .filter(|_| !self.identity.has_derived_references);
-            self.rows.entry(key).or_default().entry(reference).or_default().push(index);
+            let own_reference = Some(reference.as_str());
+            let names =
+                fold_references(own_reference.filter(|_| !self.identity.has_derived_references));
+            let get_cell = |&column| self.list.list_cells(index).nth(column).unwrap_or_default();
+            for text in fold_remittances(columns.iter().map(get_cell)) {
+                let groups = self.rows.entry((own.from, own.to, own.amount, text)).or_default();
+                names.iter().for_each(|name| groups.entry(name.clone()).or_default().push(index));
+            }
         }
     }
 
@@ -96,11 +95,10 @@ impl<'a> Comparison<'a> {
         mut results: EarlierResults,
         is_related_offer: bool,
     ) -> Result<()> {
-        let [from, to, amount, remittance, own_reference] =
-            ["from", "to", "amount", "remittance", "reference"]
-                .map(|name| results.find_input_column(name));
-        let [status, reference] =
-            ["status", REFERENCE_COLUMN].map(|name| results.find_result_column(name));
+        let columns = PaymentColumns::new(&results);
+        let own_references = results.find_input_columns("reference");
+        let [status, height, reference] =
+            ["status", "height", REFERENCE_COLUMN].map(|name| results.find_result_column(name));
         let has_same_date = results.date == self.identity.declaration.date;
         let mut expanded_keys = HashSet::new();
         let list_index = self.other_lists.len();
@@ -108,29 +106,28 @@ impl<'a> Comparison<'a> {
         self.other_lists.push((name, path.display().to_string()));
         loop {
             let get_cell = |column| results.get_cell(column).trim();
-            let accounts = get_cell(from).parse().ok().zip(get_cell(to).parse().ok());
+            let own_reference = own_references.last().map(|&column| get_cell(Some(column)));
             let is_declared_row = has_same_date
-                && self.declared_references.is_some_and(|own| own.contains(get_cell(reference)));
+                && matches!(self.run, RunKind::Offer(own) if own.contains(get_cell(reference)));
             let is_related_row =
-                is_related_offer && is_generated_reference(get_cell(own_reference));
+                is_related_offer && own_reference.is_some_and(is_generated_reference);
+            // The list's first run has seen what was paid by then.
+            let is_accepted_row = match (self.run, get_cell(height).parse::<Height>()) {
+                (RunKind::Rerun(declared_height), Ok(height)) => height <= declared_height,
+                (RunKind::Rerun(_), Err(_)) => !has_same_date,
+                _ => false,
+            };
             let may_be_paid = !is_declared_row
                 && !is_related_row
+                && !is_accepted_row
                 && !["rejected", "not_sent"].contains(&get_cell(status));
-            // That run may have had another format.
-            let digits = get_cell(amount).replace(|symbol: char| !symbol.is_ascii_digit(), "");
-            let amounts = [
-                self.identity.amount_format.parse_amount(get_cell(amount)),
-                AmountFormat::default().parse_amount(&digits),
-            ];
-            let folded = fold_reference(get_cell(own_reference));
-            for amount in amounts.into_iter().flatten().filter(|_| may_be_paid) {
-                let text = fold_text(get_cell(remittance));
-                let Some(key) = accounts.map(|(from, to)| (from, to, amount, text)) else {
-                    continue;
-                };
+            let folded = fold_references(own_reference.filter(|_| own_references.len() == 1));
+            let keys =
+                may_be_paid.then(|| columns.list_keys(&results, self.identity.amount_format));
+            for key in keys.into_iter().flatten() {
                 let Some(groups) = self.rows.get(&key) else { continue };
-                let mut names = vec![folded.clone(), None];
-                if folded.is_none() && expanded_keys.insert(key) {
+                let mut names = [&folded[..], &[None]].concat();
+                if folded == [None] && expanded_keys.insert(key) {
                     names.extend(groups.keys().cloned());
                 }
                 for name in names {
@@ -154,33 +151,35 @@ impl<'a> Comparison<'a> {
 }
 
 /// Fails if a row of `list` at `row_indexes` may be paid by another list with its id or its date, unless
-/// `repeated_lists` names the latest such list. `declared_references` are those of the other rows, if these
-/// are about to be offered.
+/// `repeated_lists` names the latest such list.
 pub(super) fn check_repeated_rows(
     paths: &OutputPaths,
     (list, identity): (&PaymentList, &CsvIdentity),
     row_indexes: &[usize],
-    declared_references: Option<&HashSet<String>>,
+    run: RunKind,
     repeated_lists: &[String],
 ) -> Result<()> {
-    let mut comparison = Comparison::new(list, identity, declared_references);
+    let mut comparison = Comparison::new(list, identity, run);
     let has_offered_references = identity.is_offered && !identity.has_derived_references;
-    let offer_id = match declared_references {
-        Some(_) => Some(format_added_id(identity)),
-        None => has_offered_references.then(|| identity.id.0.to_string()),
+    let offer_id = match run {
+        RunKind::Offer(_) => Some(format_added_id(identity)),
+        _ => has_offered_references.then(|| identity.id.0.to_string()),
     };
     visit_results(paths, |path, results| {
         let has_same_date = results.date == identity.declaration.date;
         let is_related = match has_same_date {
             // Release 0.5.0 named no list, so only the references show which results are the original's.
-            true if results.list_id.is_empty() => {
-                declared_references.is_some() || !has_offered_references
-            }
-            true => match &offer_id {
-                Some(offer_id) => !is_source_list(&results.list_id, offer_id),
-                None => results.list_id != escape_cell(&identity.id.0),
+            true if results.list_id.is_empty() => match run {
+                RunKind::NewList => !has_offered_references,
+                RunKind::Rerun(_) => false,
+                RunKind::Offer(_) => true,
             },
-            false => results.has_id_of(identity),
+            true => match (&offer_id, run) {
+                (Some(offer_id), _) => !is_source_list(&results.list_id, offer_id),
+                (None, RunKind::Rerun(_)) => !is_offer_of(&results.list_id, &identity.id.0),
+                (None, _) => results.list_id != escape_cell(&identity.id.0),
+            },
+            false => !results.list_id.is_empty() && is_offer_of(&results.list_id, &identity.id.0),
         };
         if !is_related {
             return Ok(());

@@ -16,6 +16,8 @@ const RESULT_COLUMNS: [&str; 6] = ["line", "status", "code", "height", "index", 
 pub const LIST_COLUMN: &str = "wulan_list";
 pub const DATE_COLUMN: &str = "wulan_date";
 pub const INPUT_COLUMN: &str = "wulan_input";
+/// In minor units. The input's cell cannot be read without the format of its run.
+pub const AMOUNT_COLUMN: &str = "wulan_amount";
 const POSSIBLE_REFERENCES_COLUMN: &str = "wulan_possible_references";
 const OUTPUT_BUFFER_BYTES: usize = 256 * 1024;
 const UNPAID_HASH_LENGTH: usize = 6;
@@ -60,7 +62,7 @@ pub fn write_results(
     list.get_header().iter().try_for_each(|name| writer.write_field(&*escape_cell(name)))?;
     let names = RESULT_COLUMNS.into_iter().chain(properties.iter().map(|&(name, _)| name));
     let last_name = list.get_possible_references(0).and(Some(POSSIBLE_REFERENCES_COLUMN));
-    writer.write_record(names.chain(last_name))?;
+    writer.write_record(names.chain([AMOUNT_COLUMN]).chain(last_name))?;
     for (index, (row, result)) in list.rows.iter().zip(results).enumerate() {
         list.list_cells(index).try_for_each(|cell| writer.write_field(&*escape_cell(cell)))?;
         let reference = list.get_certain_reference(index).map_or("", Reference::as_str);
@@ -72,7 +74,8 @@ pub fn write_results(
             &format_optional(result.position.map(|position| position.index)),
             &*escape_cell(reference),
         ];
-        let values = properties.iter().map(|(_, value)| value.as_str());
+        let amount = row.payment.amount.to_string();
+        let values = properties.iter().map(|(_, value)| value.as_str()).chain([&*amount]);
         writer.write_record(
             cells.into_iter().chain(values).chain(list.get_possible_references(index)),
         )?;

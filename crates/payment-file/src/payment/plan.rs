@@ -8,7 +8,9 @@ use futures_util::FutureExt;
 use serde::Serialize;
 use tokio::time::sleep;
 use wulan_client::ClientError;
-use wulan_types::{BankId, ListDeclaration, PaymentStatus, Rejection, StatusSubject};
+use wulan_types::{
+    BankId, EntryPosition, ListDeclaration, PaymentStatus, Rejection, StatusSubject,
+};
 
 use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
@@ -66,6 +68,7 @@ pub struct Plan {
     pub results: Vec<RowResult>,
     /// It is sent even without rows to send, since an edited copy would have some.
     declaration: Option<ListDeclaration>,
+    pub(crate) declared_at: Option<EntryPosition>,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -112,7 +115,9 @@ impl Plan {
         has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
         match Self::read_results(ledger, &mut list, has_old_run).await {
-            Ok((results, declaration)) => Ok(Self { list, results, declaration }),
+            Ok((results, declaration, declared_at)) => {
+                Ok(Self { list, results, declaration, declared_at })
+            }
             Err(error) => Err((error, list).into()),
         }
     }
@@ -121,7 +126,7 @@ impl Plan {
         ledger: &impl Ledger,
         list: &mut PaymentList,
         has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
-    ) -> Result<(Vec<RowResult>, Option<ListDeclaration>), RunError> {
+    ) -> Result<(Vec<RowResult>, Option<ListDeclaration>, Option<EntryPosition>), RunError> {
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
         }
@@ -164,7 +169,7 @@ impl Plan {
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
         check_new_transactions(ledger, list, &mut results).await?;
-        Ok((results, declaration))
+        Ok((results, declaration, declared_at))
     }
 
     /// Returns whether the list is a CSV that no run has declared.
@@ -217,7 +222,7 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let Self { list, mut results, declaration } = self;
+        let Self { list, mut results, declaration, .. } = self;
         let interrupt = interrupt.shared();
         let (mut stop_reason, mut rejection_height) = (None, 0);
         if let Source::Csv(identity) = &list.source

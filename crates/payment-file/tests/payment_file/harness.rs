@@ -65,7 +65,7 @@ impl Harness {
     pub fn downgrade_results(&self) {
         let (path, text) = (self.get_path("input.results.csv"), self.read_output("results.csv"));
         let text = text.unwrap();
-        let lines = text.lines().map(|line| line.rsplitn(4, ',').last().unwrap().to_owned() + "\n");
+        let lines = text.lines().map(|line| line.rsplitn(5, ',').last().unwrap().to_owned() + "\n");
         fs::write(&path, String::from_iter(lines)).unwrap();
         let noon = START_DATE.parse::<jiff::civil::Date>().unwrap().at(12, 0, 0, 0);
         let time = noon.to_zoned(jiff::tz::TimeZone::system()).unwrap().timestamp();

@@ -3,6 +3,7 @@
 
 mod account_map;
 mod currency;
+mod equal_rows;
 mod harness;
 mod list_vectors;
 mod messages;
