@@ -6,6 +6,20 @@
 - **Fix:** That function is frozen. `Original` holds all that a transaction states, and compares it for returns, enquiries, answers, recalls and the receiver's check of a document. It fetches the remittance if an id needs that. A reservation's position leads to its result.
   [B831](b831-one-replica-selects-a-credit.md) covers the lying replica.
 - **Cost:** One more read for a transaction with such an id. A hub that quotes a wrong `OrgnlEndToEndId` is now refused.
-  If two credits share a reference and no stated value tells them apart, the gateway still takes the latest: no query finds the earlier one.
 - **Test:** `test_an_id_that_contradicts_the_original_stops_a_return`, `test_a_return_follows_a_reservation_to_its_settlement`.
-  `test_a_return_that_matches_two_credits_does_not_take_the_later_one` shows the remainder, and is expected to fail.
+
+## Two credits with one name
+
+The gateway took the latest, because no query found the earlier one. It now walks back through all credits of that name, and pays only if one matches. Two matches give `PDNG` with both positions.
+
+| Way to find an earlier credit | Result |
+|---|---|
+| Scan the feed, as a file does | Rejected: at a bank's usual rates it never ends within a call's 25 s. |
+| A new kind of query | Rejected: a replica of 0.5.0 closes the connection, and a terminal cannot learn a replica's release. |
+| **A second form of `credit`**, with a bank number that none can have | Chosen: 0.5.0 decodes it, and answers that it has none. |
+
+A replica that lags could also hide the later credit, so the gateway searches again after 5 s if a credit with that `TxId` is old enough to have a successor.
+
+- **Cost:** One more search for each return by name, and 5 s for one by `TxId` of a credit that is older than 30 s. A return that matches two credits needs the position.
+- **Limits:** While f + 1 replicas run 0.5.0, the gateway still takes the latest match. A pruned credit is no candidate; a stated date keeps its return from taking a later one ([B1510](b1510-date-of-original-is-ignored.md)).
+- **Test:** `test_a_return_that_matches_two_credits_takes_neither`, and `one_replica_can_neither_hide_nor_invent_an_earlier_credit`.

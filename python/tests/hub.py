@@ -75,6 +75,19 @@ def read_final_statuses(hub, message):
     return statuses
 
 
+def prune_history(network: LocalCluster, directory: Path, hub: Hub, position: str) -> None:
+    """Shorten the retention, and wait until the row of `hub` at `position` is pruned."""
+    options = ["--duration-s", 2, "--waive-archives", "--max-segment-duration-s", 1]
+    network.submit_proposal(directory, "retention", *options)
+
+    def is_pruned() -> bool:
+        network.read_credit("0-1")
+        with hub.send_call(f"/events?after={int(position.split(':')[0]) - 1}:0") as response:
+            return response.status == 410
+
+    wait_until(is_pruned)
+
+
 def format_followup(definition: str, number: int, elements: str = "", payer: int | None = None):
     """Return a pacs.028, pacs.002, camt.056 or camt.029 about the payment `number`."""
     original = f"<OrgnlUETR>{create_uetr(number)}</OrgnlUETR>{elements}"

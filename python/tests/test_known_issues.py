@@ -8,7 +8,6 @@ from hub import Hub, read_final_statuses, run_hub_cluster
 from iso_messages import format_pacs_008
 from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
 from test_http_api import Api
-from test_originals import ENQUIRY, format_about, format_ids, format_return, format_returns
 
 INSTANT_LIFETIME_S = 5
 
@@ -28,33 +27,6 @@ def network(tmp_path_factory):
 @pytest.fixture(scope="module")
 def hubs(network):
     return [Hub(url) for url in network.gateway_urls]
-
-
-@mark_known_issue("B814", "the return took the later of two matching credits", is_strict=False)
-def test_a_return_that_matches_two_credits_does_not_take_the_later_one(tmp_path):
-    """The bug does not show if the gateway searches replicas that lag behind the later credit."""
-    # With this lifetime, bank 0 can reuse a reference after a second instead of a week.
-    references = {"window_us": 10**6, "capacity": 1_000}
-    with run_hub_cluster(tmp_path / "cluster", 1, references=references) as network:
-        limits = ["--window-minutes", 2 * 24 * 60, "--capacity", 1_000]
-        network.submit_proposal(tmp_path, "reference-limits", "--bank", 1, *limits)
-        client, positions = network.create_client(), set()
-
-        def has_settled_twice():
-            result = client.submit_request(client.sign_transfer("0-5", "1-5", 100, reference="T"))
-            assert result.status == "settled"
-            positions.add(result.receipt.position)
-            return len(positions) == 2
-
-        wait_until(has_settled_twice)
-        later = "{}:{}".format(*max(positions))
-        payer, payee = map(Hub, network.gateway_urls[:2])
-        enquiry = format_about(ENQUIRY, format_ids(transaction="T"), payer=0)
-        wait_until(lambda: payee.post_message(enquiry)[0].findtext("{*}ClrSysRef") == later)
-        message = format_returns(format_return(format_ids(transaction="T"), return_id="R"))
-        is_settled = read_final_statuses(payee, message) == ["ACSC"]
-        original = is_settled and payer.find_event("return", "T").get("original")
-    assert original != later, "the return took the later of two matching credits"
 
 
 @mark_known_issue("B1007", "the changed transaction is a repeat")

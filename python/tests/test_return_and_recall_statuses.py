@@ -59,14 +59,27 @@ def test_a_return_without_an_id_gets_no_rejection_that_the_directory_can_change(
 def test_a_return_that_settled_under_another_name_is_not_rejected(network, hubs, tmp_path):
     change_directory(network, tmp_path / "add", "--set", "FFFFESMMXXX=0-8")
     position = settle_payment(hubs, 20)
-    messages = [
-        format_returns(format_return(ids)).replace(BICS[0], "FFFFESMMXXX")
-        for ids in (format_ids(number=20), format_ids(number=20, position=position))
+    other_position = settle_payment(hubs, 21)
+    transactions = [
+        [format_ids(number=20)] * 2,
+        [format_ids(number=20, position=position)],
+        [format_ids(position=other_position)],
+        [format_ids(number=21)],
     ]
-    for message in messages:
-        assert read_final_statuses(hubs[1], message) == ["ACSC"]
+    messages = [
+        format_returns(*map(format_return, own)).replace(BICS[0], "FFFFESMMXXX")
+        for own in transactions
+    ]
+    expected = [["ACSC", "RJCT AM05"], ["ACSC"], ["ACSC"], ["ACSC"]]
+    assert [read_final_statuses(hubs[1], own) for own in messages] == expected
+    # Each transaction with an unknown agent takes 5 s.
+    executor = concurrent.futures.ThreadPoolExecutor()
     change_directory(network, tmp_path / "remove", "--remove", "FFFFESMMXXX")
-    assert [hubs[1].read_statuses(own) for own in messages] == [["ACSC"], ["PDNG RC01"]]
+    assert [*executor.map(hubs[1].read_statuses, messages)] == expected
+    change_directory(network, tmp_path / "move", "--set", "FFFFESMMXXX=3-8")
+    unsent = messages[1].replace("M&amp;1", "M2")
+    assert [*executor.map(hubs[1].read_statuses, [*messages, unsent])] == [*expected, ["PDNG NOOR"]]
+    executor.shutdown()
 
 
 def test_the_second_part_of_a_return_is_rejected_only_after_the_first_has_settled(hubs):
@@ -166,17 +179,34 @@ def test_an_enquiry_gets_no_status_of_the_credit_whose_position_it_repeats(netwo
     assert statuses == [["PDNG NOOR"]] * len(enquiries)
 
 
-def test_a_return_debits_no_transfer_without_a_reference_for_another_credit(network, hubs):
+ORIGINAL_AMOUNT = '<OrgnlIntrBkSttlmAmt Ccy="EUR">5</OrgnlIntrBkSttlmAmt>'
+
+
+def run_return_file(network, path, ids, return_id, exit_code=0):
+    path.write_text(format_returns(format_return(ids, return_id=return_id)))
+    key_path = network.directory / "bank-1/terminal.key"
+    return network.run_command("transfer", "--file", path, key_path=key_path, exit_code=exit_code)
+
+
+def test_a_return_debits_no_transfer_without_a_reference_for_another_credit(
+    network, hubs, tmp_path
+):
     position = pay_without_reference(network, hubs, "1-9")
     settle_payment(hubs, 100, "T-100", has_uetr=False)
+    settle_payment(hubs, 101, "T-101")
     credit = network.read_credit("0-5")
-    messages = [
-        format_returns(format_return(format_ids(None, name, None, position), return_id="R100"))
-        for name in ("T-100", None)
+    originals = [
+        format_ids(transaction=name, position=position) + amount
+        for name, amount in [("T-100", ""), ("T-100", ORIGINAL_AMOUNT), ("T-101", "")]
     ]
-    assert hubs[1].read_statuses(messages[0]) == ["PDNG NOOR"]
+    returns = [format_return(ids, return_id=f"R10{index}") for index, ids in enumerate(originals)]
+    assert hubs[1].read_statuses(format_returns(*returns)) == ["RJCT NOOR"] * 3
+    for ids in originals:
+        result = run_return_file(network, tmp_path / "return.xml", ids, "R108", exit_code=1)
+        assert "does not match" in result["error"]
     assert network.read_credit("0-5") == credit
-    assert read_final_statuses(hubs[1], messages[1]) == ["ACSC"]
+    valid = format_return(format_ids(position=position), return_id="R109")
+    assert read_final_statuses(hubs[1], format_returns(valid)) == ["ACSC"]
 
 
 def test_an_enquiry_about_an_unsent_return_gets_no_rejection_of_a_forwarded_payment(hubs):
@@ -217,10 +247,13 @@ def test_a_return_whose_reference_another_credits_return_has_reports_no_timeout(
     assert read_final_statuses(hubs[1], format_returns(with_position)) == ["ACSC"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1037: the id may be that of another credit")
-def test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference(network, hubs):
-    ids = format_ids(transaction="OWN", position=pay_without_reference(network, hubs, "1-6"))
+def test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference(network, hubs, tmp_path):
+    position = pay_without_reference(network, hubs, "1-6")
+    ids = format_ids(transaction="OWN", position=position) + ORIGINAL_AMOUNT
     assert hubs[1].read_statuses(format_returns(format_return(ids, return_id="R120"))) == ["ACSC"]
+    for return_id in ("R120", "R121"):
+        run_return_file(network, tmp_path / f"{return_id}.xml", ids, return_id)
+    assert network.read_credit("1-6") == 300
 
 
 def test_a_credit_is_found_after_its_payers_agent_has_moved(network, hubs, tmp_path):

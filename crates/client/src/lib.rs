@@ -14,6 +14,7 @@ mod confirmation;
 mod connection;
 mod currency;
 mod day_heights;
+mod earlier_credits;
 mod encryption;
 mod key_refresh;
 mod liquidity;

@@ -165,8 +165,11 @@ impl Verifier {
                 self.verify_block_proof(proof, *height)
             }
             (QueryKind::Credit { payer_bank, reference }, QueryAnswer::Receipt(receipt)) => {
-                receipt.proof.entry.is_credit_with(*payer_bank, reference)
-                    && self.verify_receipt(receipt)
+                let is_match = match kind.find_later_credit() {
+                    Some(later) => receipt.get_position().height < later.height,
+                    None => receipt.proof.entry.is_credit_with(*payer_bank, reference),
+                };
+                is_match && self.verify_receipt(receipt)
             }
             (QueryKind::PaymentReceipt { position }, QueryAnswer::Receipt(receipt)) => {
                 receipt.get_position() == *position && self.verify_receipt(receipt)

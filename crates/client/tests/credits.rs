@@ -60,6 +60,38 @@ async fn one_replica_can_neither_deny_a_credit_nor_select_an_older_one() {
     }
 }
 
+/// Each replica answers with a credit at a height, to a bank and under a reference, or with none.
+async fn find_earlier_height(credits: [Option<(Height, u16, &'static str)>; 4]) -> Option<Height> {
+    let create_credit = |keyring: &Keyring, (height, bank, reference): (_, _, &str)| {
+        let to = AccountId { bank: BankId(bank), number: 0 };
+        let operation = Operation::create_transfer(PAYER, to, 9, reference.parse().ok(), b"");
+        certify_operation(keyring, height, operation)
+    };
+    let keys = start_refusing_servers(move |keyring, kind| {
+        let credit = match kind.find_later_credit() {
+            Some(_) => credits[usize::from(keyring.own_id)].ok_or(Refusal::NotAuthorized)?,
+            None => (9, 0, "RENT"),
+        };
+        Ok(QueryAnswer::Receipt(create_credit(keyring, credit).into()))
+    })
+    .await;
+    let client = create_client(&keys, TIMEOUT);
+    let later = client.find_credit(PAYER.bank, "RENT".parse().unwrap()).await.unwrap().unwrap();
+    client.find_earlier_credit(&later).await.unwrap().map(|own| own.get_position().height)
+}
+
+#[tokio::test]
+async fn one_replica_can_neither_hide_nor_invent_an_earlier_credit() {
+    let lies = [None, Some((9, 0, "RENT")), Some((7, 2, "RENT")), Some((7, 0, "GAS"))];
+    let credit = Some((5, 0, "RENT"));
+    let cases = lies.into_iter().flat_map(|lie| [(None, lie), (credit, lie)]);
+    for (true_credit, lie) in cases.chain([(credit, Some((3, 0, "RENT")))]) {
+        let mut credits = [true_credit; 4];
+        credits[0] = lie;
+        assert_eq!(find_earlier_height(credits).await, true_credit.map(|own| own.0), "{credits:?}");
+    }
+}
+
 /// Returns whether the client finds a resolution at `height` that only the replicas in `holders` send.
 async fn has_resolution(holders: &'static [ReplicaId], height: Height) -> bool {
     let reservation = create_position(3);

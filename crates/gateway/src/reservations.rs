@@ -3,18 +3,19 @@
 use std::collections::HashMap;
 
 use parking_lot::Mutex;
-use wulan_payment_file::iso20022::Original;
+use wulan_payment_file::iso20022::{Origin, Original};
 use wulan_types::{BankId, EntryPosition, Micros, Reference, ReferencedTransfer};
 
 /// The index has up to twice as many references. A miss costs only a query.
 const GENERATION_LENGTH: usize = 250_000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(PartialEq, Eq)]
 struct Reservation {
     payer_bank: BankId,
     amount: u64,
     position: EntryPosition,
     deadline: Micros,
+    origin: Origin,
 }
 
 type Generation = HashMap<Reference, Vec<Reservation>>;
@@ -29,6 +30,7 @@ impl ReservationIndex {
         transfer: &ReferencedTransfer,
         position: EntryPosition,
         deadline: Micros,
+        origin: Origin,
     ) {
         let mut generations = self.0.lock();
         if generations[0].len() >= GENERATION_LENGTH {
@@ -42,6 +44,7 @@ impl ReservationIndex {
             amount: transfer.amount,
             position,
             deadline,
+            origin,
         };
         let reservations = generations[0].entry(transfer.reference.clone()).or_default();
         if !reservations.contains(&reservation) {
@@ -60,6 +63,7 @@ impl ReservationIndex {
             original.position.map_or(now < own.deadline, |position| position == own.position)
                 && original.payer_bank.is_none_or(|bank| bank == own.payer_bank)
                 && original.has_amount(own.amount)
+                && original.check_origin(&own.origin).is_ok()
         };
         let generations = self.0.lock();
         let lists =
@@ -100,7 +104,7 @@ mod tests {
         let (index, position) = (ReservationIndex::default(), "7:0".parse()?);
         let transfer =
             ReferencedTransfer::new("0-5".parse()?, "1-5".parse()?, 1, "T-1".parse()?, &[]);
-        index.add_reservation(&transfer, position, 100);
+        index.add_reservation(&transfer, position, 100, Origin::default());
         let mut original = parse_answer("<ClrSysRef>7:0</ClrSysRef>")?;
         assert_eq!(index.find_reservation(&original, 100), Some(position));
         (original.position, original.payer_bank) = (None, Some(BankId(0)));

@@ -96,6 +96,11 @@ pub(crate) enum ReadKind {
         certified_height: Height,
         progress: Box<SearchProgress>,
     },
+    /// It becomes the `Credit` below the entry at `later`.
+    EarlierCredit {
+        access: Access,
+        later: EntryPosition,
+    },
     Search {
         id: RequestId,
         window: RangeInclusive<Micros>,
@@ -309,6 +314,26 @@ impl ReadKind {
                     position.index,
                     access,
                 )?
+            }
+            Self::EarlierCredit { access, later } => {
+                // A replica that has pruned this block has no earlier one either.
+                if later.height < *history.get_heights().start().max(&1) {
+                    return Err(Refusal::NotAuthorized.into());
+                }
+                let (block, _) = history.read_block(later.height).map_err(get_refusal)?;
+                let transfer = (block.entries.get(later.index as usize))
+                    .filter(|entry| entry.classify_row().is_some())
+                    .and_then(|entry| entry.operation.get_referenced_transfer())
+                    .filter(|transfer| access.can_read_account(transfer.to))
+                    .ok_or(Refusal::NotAuthorized)?;
+                *self = Self::Credit {
+                    access,
+                    payer_bank: transfer.from.bank,
+                    reference: transfer.reference.clone(),
+                    certified_height: later.height - 1,
+                    progress: Box::default(),
+                };
+                self.read_answer(store, history, keyring)?
             }
             Self::Search { id, ref window } => match history
                 .find_request(&id, window.clone())

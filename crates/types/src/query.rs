@@ -100,6 +100,7 @@ pub enum QueryKind {
     KeyDirectory = 40,
     /// The receipt of the latest credit or reservation to the key's bank that `payer_bank` has
     /// paid under `reference`. It is `NotAuthorized` if the retained history has none.
+    /// [`QueryKind::create_earlier_credit`] has its second form.
     Credit { payer_bank: BankId, reference: Reference } = 45,
     /// The banks and the nodes. Any key may ask.
     Participants = 50,
@@ -108,6 +109,26 @@ pub enum QueryKind {
     /// The receipts that end up to [`MAX_PAGE_ROWS`] reservations of the bank's debits and credits.
     /// While all of them are open, the replica may wait for `max_wait_ms`.
     Resolutions { reservations: Vec<EntryPosition>, max_wait_ms: u16 },
+}
+
+/// No bank has this number.
+const EARLIER_CREDIT_BANK: BankId = BankId(u16::MAX);
+
+impl QueryKind {
+    /// Asks for the latest credit in a block below `position` that has the payer's bank and the
+    /// reference of the credit or reservation there. It is a form of `Credit`, which release 0.5.0
+    /// refuses as absent: at a new kind of query, that release would close the connection.
+    pub fn create_earlier_credit(position: EntryPosition) -> Self {
+        let reference =
+            position.to_string().try_into().expect("it has at most 31 ASCII characters");
+        Self::Credit { payer_bank: EARLIER_CREDIT_BANK, reference }
+    }
+
+    /// Reverses [`Self::create_earlier_credit`].
+    pub fn find_later_credit(&self) -> Option<EntryPosition> {
+        let Self::Credit { payer_bank: EARLIER_CREDIT_BANK, reference } = self else { return None };
+        reference.as_str().parse().ok()
+    }
 }
 
 /// The signed part of a query.

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use wulan_client::{Client, ClientError, FeedOptions, FeedStream, VerifiedPage};
 use wulan_payment_file::RunError;
+use wulan_payment_file::iso20022::{Origin, is_uetr};
 use wulan_types::{BankId, EntryPosition, Outcome, PageScope};
 
 pub(crate) use self::cursor::Cursor;
@@ -85,7 +86,7 @@ impl EventStream {
             if page.rows.is_empty() {
                 return EventPage::Written { events: Vec::new(), next: page.next };
             }
-            for row in &page.rows {
+            for (row, remittance) in page.rows.iter().zip(&verified.remittances) {
                 if let Outcome::Reserved { deadline } = row.entry.outcome
                     && let Some(transfer) = row
                         .entry
@@ -93,7 +94,12 @@ impl EventStream {
                         .get_referenced_transfer()
                         .filter(|own| own.to.bank == bank)
                 {
-                    reservations.add_reservation(transfer, row.position, deadline);
+                    // Only a `TxId` can be used again, so a UETR needs no parsing of its message.
+                    let remittance =
+                        remittance.as_ref().filter(|_| !is_uetr(transfer.reference.as_str()));
+                    let origin =
+                        Origin::new(&row.entry.operation, Some(row.ledger_time), remittance);
+                    reservations.add_reservation(transfer, row.position, deadline, origin);
                 }
             }
             let settings = shared_terminal.find_current_settings();

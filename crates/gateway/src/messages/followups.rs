@@ -3,16 +3,14 @@
 use anyhow::Result;
 use jiff::Timestamp;
 use wulan_payment_file::RowStatus;
+use wulan_payment_file::iso20022::fault::Fault;
 use wulan_payment_file::iso20022::{
     Followup, MessageKind, Original, StatusCode, TransactionStatus,
 };
-use wulan_types::{Micros, Receipt, ReservationAnswer, ReturnReason, SECOND};
+use wulan_types::{Receipt, ReservationAnswer, ReturnReason};
 
-use super::originals::{Miss, PaymentKind};
+use super::originals::{FoundPayment, Miss, PaymentKind, may_be_reused};
 use super::{MessageRun, create_pending_status};
-
-/// A reference is held for longer than this after its payment, so no later one can have it.
-const MIN_REUSE_DELAY: Micros = 30 * SECOND;
 
 impl Miss {
     /// It is not `RJCT`, because a copy of the payment may still be on its way.
@@ -46,47 +44,79 @@ impl MessageRun {
             PaymentKind::Transfer
         };
         let needs_entry = kind.is_some() && original.get_uetr().is_none();
-        let mut found = self.find_payment(original, first_kind, needs_entry).await?;
-        // The status of a return has its `RtrId` and its credit's UETR, which a forwarded payment shares.
-        let may_be_return = match &found {
-            Ok(payment) => !payment.is_confirmed && original.get_uetr().is_some(),
-            Err(miss) => {
-                !matches!(miss, Miss::Absent(_))
-                    || original.get_uetr().is_some()
-                    || original.payer_bank.is_some()
-            }
+        // The date and the message that an enquiry about a return states may be its credit's.
+        let original = &if first_kind == PaymentKind::Return {
+            original.without_origin()
+        } else {
+            original.clone()
         };
-        if kind.is_none()
-            && may_be_return
-            && (original.get_transaction_id().is_some() || original.position.is_some())
-            && let Ok(payment) = self.find_payment(original, PaymentKind::Return, true).await?
-        {
-            found = Ok(payment);
-        } else if kind.is_none()
-            && may_be_return
-            && original.get_transaction_id().is_some()
-            && (original.position, original.payer_bank, original.payee_bank) == (None, None, None)
-            // The ledger keeps no `TxId` of a rejected payment, which may have forwarded that credit.
-            && found.as_ref().is_ok_and(|own| own.result.status == RowStatus::Rejected)
-            && self.has_credit(original).await?
-        {
-            return Ok(create_pending_status(
-                "OrgnlTxId may name a rejected payment or a return of the credit with that UETR; state OrgnlMsgNmId",
-            ));
+        let mut found = self.find_payment(original, first_kind, needs_entry).await?;
+        if kind.is_none() {
+            found = self.prefer_return(original, found).await?;
         }
-        Ok(found.map_or_else(Miss::into_status, |own| TransactionStatus::from_result(&own.result)))
+        Ok(match found {
+            Ok(payment) if payment.entry.is_none() && original.needs_entry() => {
+                create_pending_status(
+                    "the payment with that id is pruned, so its other values cannot be compared; state only one id, or the position",
+                )
+            }
+            Ok(payment) => TransactionStatus::from_result(&payment.result),
+            Err(miss) => miss.into_status(),
+        })
     }
 
-    async fn find_answered_credit(
+    /// Returns the return that an enquiry without `OrgnlMsgNmId` is about, or else `transfer`. The status
+    /// of a return has its `RtrId`, and its credit's agents and UETR, which a forwarded payment shares.
+    async fn prefer_return(
         &self,
         original: &Original,
-        now: Micros,
-    ) -> Result<Result<Receipt, Miss>> {
+        transfer: Result<FoundPayment, Miss>,
+    ) -> Result<Result<FoundPayment, Miss>> {
+        let has_uetr = original.get_uetr().is_some();
+        let is_credit =
+            original.payer_bank.is_some_and(|own| own != self.service.terminal.get_bank());
+        let may_be_return = match &transfer {
+            Ok(_) if original.has_reusable_name() => is_credit,
+            Ok(payment) => !payment.is_confirmed && has_uetr,
+            Err(miss) => {
+                !matches!(miss, Miss::Absent(_)) || has_uetr || original.payer_bank.is_some()
+            }
+        };
+        if !may_be_return
+            || (original.get_transaction_id().is_none() && original.position.is_none())
+        {
+            return Ok(transfer);
+        }
+        let found =
+            self.find_payment(&original.without_origin(), PaymentKind::Return, true).await?;
+        let message = "OrgnlTxId may name a payment or a return; state OrgnlMsgNmId";
+        let ambiguity = Err(Miss::OtherPayment(Fault::new("NARR", message)));
+        let Ok(payment) = found else {
+            // The ledger keeps no `TxId` of a rejected payment, which may have forwarded that credit.
+            let is_ambiguous = (original.position, original.payer_bank, original.payee_bank)
+                == (None, None, None)
+                && transfer.as_ref().is_ok_and(|own| own.result.status == RowStatus::Rejected)
+                && self.has_credit(original).await?;
+            return Ok(if is_ambiguous { ambiguity } else { transfer });
+        };
+        // The record of an invalid transaction, like one without its entry, may be that of a transfer.
+        let is_return =
+            payment.entry.as_ref().is_some_and(|(own, _)| own.operation.get_return().is_some());
+        Ok(match transfer {
+            Ok(_) if original.has_reusable_name() => ambiguity,
+            _ if is_return || original.position.is_some() => Ok(payment),
+            _ if has_uetr && self.has_credit(original).await? => Ok(payment),
+            Err(_) if is_credit => ambiguity,
+            transfer => transfer,
+        })
+    }
+
+    async fn find_answered_credit(&self, original: &Original) -> Result<Result<Receipt, Miss>> {
         let result = self.find_row(original, PaymentKind::Transfer).await?.map(|(own, _)| own);
         let may_be_earlier = |receipt: &Receipt| {
             original.position.is_none()
                 && receipt.get_reservation_position().is_none()
-                && receipt.certificate.header.ledger_time + MIN_REUSE_DELAY < now
+                && may_be_reused(receipt)
         };
         if !result.as_ref().is_ok_and(may_be_earlier) {
             return Ok(result);
@@ -104,7 +134,7 @@ impl MessageRun {
         let now = Timestamp::now().as_microsecond().unsigned_abs();
         let reservation = match self.service.reservations.find_reservation(original, now) {
             Some(reservation) => reservation,
-            None => match self.find_answered_credit(original, now).await? {
+            None => match self.find_answered_credit(original).await? {
                 Ok(receipt) => match receipt.get_reservation_position() {
                     Some(reservation) => reservation,
                     None => return Ok(create_status(&receipt)),

@@ -83,6 +83,7 @@ struct MessageState {
     kind: MessageKind,
     search_permits: Semaphore,
     current_height: OnceCell<Height>,
+    bank_count: OnceCell<u16>,
 }
 
 #[derive(Clone)]
@@ -91,7 +92,8 @@ pub(super) struct MessageLedger(Arc<MessageState>);
 impl MessageLedger {
     pub fn new(queues: Arc<SharedQueues>, kind: MessageKind) -> Self {
         let search_permits = Semaphore::new(MAX_MESSAGE_SEARCHES);
-        Self(MessageState { queues, kind, search_permits, current_height: OnceCell::new() }.into())
+        let (current_height, bank_count) = Default::default();
+        Self(MessageState { queues, kind, search_permits, current_height, bank_count }.into())
     }
 
     pub fn select_ledger(&self) -> &ClusterLedger {
@@ -107,6 +109,13 @@ impl MessageLedger {
         };
         let _permits = (search_permits.acquire().await, shared_permits.acquire().await);
         search.await
+    }
+
+    /// It includes the banks without a replica.
+    pub async fn read_bank_count(&self) -> Result<u16, ClientError> {
+        let read_count =
+            async || Ok(self.select_ledger().client.read_participants().await?.banks.len() as u16);
+        self.0.bank_count.get_or_try_init(read_count).await.copied()
     }
 
     /// Returns the height of a read that was ordered after the message arrived. A replica that has

@@ -1,6 +1,7 @@
 //! Carries out the transactions of a message, each by itself.
 
 mod batcher;
+mod credits;
 mod followups;
 mod ledger;
 mod originals;

@@ -1,18 +1,27 @@
 //! Finds the payment that a transaction is about, and compares it with all that the transaction states.
 
-use std::cmp::Ordering;
-
 use anyhow::Result;
 use futures_util::future::try_join_all;
+use jiff::Timestamp;
 use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{Original, describe_mismatch};
 use wulan_payment_file::{Ledger, RowResult};
-use wulan_types::{Entry, EntryPosition, PaymentStatus, Receipt, Refusal, StatusSubject};
+use wulan_types::{
+    BankId, Entry, EntryPosition, Micros, PaymentStatus, Receipt, Refusal, SECOND, StatusSubject,
+};
 
 use super::MessageRun;
 
 const AMBIGUITY: &str = "two payments have spellings of that name; state the position";
+/// A reference is held for longer than this after its payment.
+const MIN_REUSE_DELAY: Micros = 30 * SECOND;
+
+/// Returns whether a later payment can have the reference of `receipt` by now.
+pub(super) fn may_be_reused(receipt: &Receipt) -> bool {
+    let now = Timestamp::now().as_microsecond().unsigned_abs();
+    receipt.certificate.header.ledger_time + MIN_REUSE_DELAY < now
+}
 
 /// Why a search has no payment.
 pub(super) enum Miss {
@@ -57,7 +66,7 @@ impl FoundPayment {
 
 impl MessageRun {
     /// Returns whether the remittance confirms the match, or else how the entry differs.
-    async fn compare_entry(
+    pub(super) async fn compare_entry(
         &self,
         original: &Original,
         kind: PaymentKind,
@@ -80,32 +89,15 @@ impl MessageRun {
         {
             result = check_entry(&confirmed).map(|()| false);
         }
-        if result.is_ok()
-            && entry.classify_row().is_some()
-            && original.needs_remittance(&entry.operation)
-            && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
-        {
-            result = original.check_remittance(&receipt);
+        if result.is_ok() && original.needs_remittance(&entry.operation) {
+            let receipt = match entry.classify_row() {
+                Some(_) => self.ledger.fetch_complete_receipt(position).await?,
+                None => None,
+            };
+            result = original.check_remittance(&entry.operation, receipt.as_ref());
         }
         Ok(describe_mismatch(result, position)
             .map_err(|error| Fault::from_error(&error, UNKNOWN_ORIGINAL)))
-    }
-
-    /// Calls [`Original::compare_date`], and fetches the remittance of `receipt` if that could matter.
-    pub(super) async fn compare_date(
-        &self,
-        original: &Original,
-        receipt: &Receipt,
-    ) -> Result<Option<Ordering>> {
-        if !original.has_date() {
-            return Ok(None);
-        }
-        let time_zone = &self.service.terminal.read_settings().await?.rules.time_zone;
-        Ok(match original.compare_date(receipt, time_zone) {
-            None => (self.ledger.fetch_complete_receipt(receipt.get_position()).await?)
-                .and_then(|own| original.compare_date(&own, time_zone)),
-            order => order,
-        })
     }
 
     /// Reads this bank's row at `position`, or the resolution of that reservation.
@@ -130,7 +122,7 @@ impl MessageRun {
         })
     }
 
-    async fn search_credit(&self, original: &Original) -> Result<Result<Receipt, Miss>> {
+    pub(super) async fn search_credit(&self, original: &Original) -> Result<Result<Receipt, Miss>> {
         let client = &self.ledger.select_ledger().client;
         let names = original
             .list_references()
@@ -148,22 +140,29 @@ impl MessageRun {
         })
     }
 
-    /// Returns whether any bank has credited this one under the name of `original`.
-    pub(super) async fn has_credit(&self, original: &Original) -> Result<bool> {
-        self.wait_for_current_replicas().await;
-        let committee = self.ledger.select_ledger().cluster.get_committee();
+    /// Searches for each other bank's latest credit under the name of `original`.
+    pub(super) async fn search_all_banks(
+        &self,
+        original: &Original,
+    ) -> Result<Vec<Result<Receipt, Miss>>> {
         let bank = self.service.terminal.get_bank();
-        let payer_banks = committee.get_ids().map(|member| committee.get_bank(member));
+        let payer_banks = (0..self.ledger.read_bank_count().await?).map(BankId);
         let searches = payer_banks.filter(|&own| own != bank).map(|payer_bank| async move {
             let mut credit = original.clone();
             credit.payer_bank = Some(payer_bank);
             self.search_credit(&credit).await
         });
-        let results = try_join_all(Vec::from_iter(searches)).await?;
+        try_join_all(Vec::from_iter(searches)).await
+    }
+
+    /// Returns whether any bank has credited this one under the name of `original`.
+    pub(super) async fn has_credit(&self, original: &Original) -> Result<bool> {
+        self.wait_for_current_replicas().await;
+        let results = self.search_all_banks(original).await?;
         Ok(results.iter().any(|result| !matches!(result, Err(Miss::Absent(_)))))
     }
 
-    /// Finds the row at the stated position, or else the latest credit of that name. It also returns
+    /// Finds the row at the stated position, or else the latest matching credit. It also returns
     /// whether the remittance confirms the match.
     pub(super) async fn find_row(
         &self,
@@ -196,16 +195,48 @@ impl MessageRun {
             Ok(receipt) => receipt,
             Err(miss) => return Ok(Err(miss)),
         };
+        if original.position.is_none() {
+            return self.find_matching_credit(original, receipt).await;
+        }
         let comparison = self
             .compare_entry(original, kind, &receipt.proof.entry, receipt.get_position())
             .await?;
-        // Beside a transfer without a reference, `OrgnlTxId` may be the hub's own, or name another payment.
-        let is_inconclusive = original.position.is_none()
-            || (receipt.proof.entry.operation.get_reference().is_none()
-                && original.get_transaction_id().is_some()
-                && original.get_uetr().is_none());
-        let create_miss = if is_inconclusive { Miss::OtherPayment } else { Miss::OtherEntry };
-        Ok(comparison.map(|is_confirmed| (receipt, is_confirmed)).map_err(create_miss))
+        Ok(comparison.map(|is_confirmed| (receipt, is_confirmed)).map_err(Miss::OtherEntry))
+    }
+
+    pub(super) async fn find_earlier_credit(
+        &self,
+        original: &Original,
+        later: &Receipt,
+    ) -> Result<Option<Receipt>> {
+        if !original.may_precede(later.certificate.header.ledger_time) {
+            return Ok(None);
+        }
+        Ok(self
+            .ledger
+            .run_search(self.ledger.select_ledger().client.find_earlier_credit(later))
+            .await?)
+    }
+
+    /// Like [`Self::find_row`], for `latest` and the earlier credits under its reference.
+    pub(super) async fn find_matching_credit(
+        &self,
+        original: &Original,
+        mut latest: Receipt,
+    ) -> Result<Result<(Receipt, bool), Miss>> {
+        let mut first_fault = None;
+        loop {
+            let (entry, position) = (&latest.proof.entry, latest.get_position());
+            let fault =
+                match self.compare_entry(original, PaymentKind::Transfer, entry, position).await? {
+                    Ok(is_confirmed) => return Ok(Ok((latest, is_confirmed))),
+                    Err(fault) => first_fault.unwrap_or(fault),
+                };
+            match self.find_earlier_credit(original, &latest).await? {
+                Some(earlier) => (latest, first_fault) = (earlier, Some(fault)),
+                None => return Ok(Err(Miss::OtherPayment(fault))),
+            }
+        }
     }
 
     /// Finds this bank's latest payment of that name, and its entry if `needs_entry`.

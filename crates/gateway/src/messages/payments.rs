@@ -4,14 +4,15 @@ use anyhow::{Result, ensure};
 
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
-    InvalidTransaction, MessageKind, ReturnInstruction, StatusCode, TransactionStatus,
+    DerivedReturn, InvalidTransaction, MessageKind, ReturnInstruction, StatusCode,
+    TransactionStatus,
 };
 use wulan_payment_file::{
     Code, Ledger, Row, RowResult, RowStatus, find_recorded_result, pay_transaction,
 };
 use wulan_types::{PaymentStatus, Rejection};
 
-use super::originals::{Miss, PaymentKind};
+use super::originals::Miss;
 use super::run::Attempt;
 use super::{MessageRun, create_pending_status};
 
@@ -42,19 +43,35 @@ impl MessageRun {
         Ok(find_recorded_result(&self.ledger, rows, height).await?)
     }
 
+    /// Returns the result of a copy of a return that cannot be sent now. A conflict is none: a copy can
+    /// settle under a reference that `rows` lacks, or once the other payment's record has expired.
+    async fn find_earlier_return(
+        &self,
+        rows: &[Row],
+        derived_return: Option<Box<DerivedReturn>>,
+    ) -> Result<Option<RowResult>> {
+        let result = self.find_recorded_result(rows).await?.filter(|own| !own.is_conflict());
+        match derived_return {
+            Some(derived) if result.is_none_or(|own| own.status == RowStatus::Unknown) => {
+                Ok(self.find_claimed_result(&derived).await?.or(result))
+            }
+            _ => Ok(result),
+        }
+    }
+
     /// Returns the transaction's fault, unless the ledger has another result for one of its references.
     pub(super) async fn reject_payment(
         &self,
-        InvalidTransaction { fault, rows, needs_record, has_derived_reference }: InvalidTransaction,
+        InvalidTransaction { fault, rows, needs_record, has_derived_reference, derived_return }: InvalidTransaction,
     ) -> Result<TransactionStatus> {
-        // A copy can settle under a reference that `rows` lacks, so neither a new record nor a conflict is final.
+        // A copy can settle under a reference that `rows` lacks, so a new record would not be final.
         if needs_record && has_derived_reference {
-            return Ok(match self.find_recorded_result(&rows).await? {
+            return Ok(match self.find_earlier_return(&rows, derived_return).await? {
                 Some(result) if is_own_rejection(&result) => {
                     TransactionStatus::from_fault(StatusCode::Rejected, fault)
                 }
-                Some(result) if !result.is_conflict() => TransactionStatus::from_result(&result),
-                _ => TransactionStatus::from_fault(StatusCode::Pending, fault),
+                Some(result) => TransactionStatus::from_result(&result),
+                None => TransactionStatus::from_fault(StatusCode::Pending, fault),
             });
         }
         // A request shows the record of its own reference only, and a return's may have just expired.
@@ -75,12 +92,12 @@ impl MessageRun {
     }
 
     pub(super) async fn pay_return(&self, instruction: &ReturnInstruction) -> Result<Attempt> {
-        let fault = match self.find_row(instruction.get_original(), PaymentKind::Transfer).await? {
-            Ok((credit, _)) if credit.get_reservation_position().is_some() => {
+        let fault = match self.find_returned_credit(instruction.get_original()).await? {
+            Ok(credit) if credit.get_reservation_position().is_some() => {
                 let cause = "the original is still reserved; decline it with a pacs.002";
                 return Ok(Ok(create_pending_status(cause)));
             }
-            Ok((credit, _)) => {
+            Ok(credit) => {
                 let committee = self.ledger.select_ledger().cluster.get_committee();
                 match instruction.create_row(&credit, &committee) {
                     Ok(row) => return self.pay_row(&row).await.map(Ok),
@@ -90,13 +107,12 @@ impl MessageRun {
             Err(Miss::OtherEntry(fault)) => fault,
             Err(miss) => {
                 let rows = [instruction.create_unpayable_row()];
-                return Ok(Ok(match self.find_recorded_result(&rows).await? {
-                    // The other payment's record may have expired, which frees the reference.
-                    Some(result) if !result.is_conflict() => {
-                        TransactionStatus::from_result(&result)
-                    }
-                    _ => miss.into_status(),
-                }));
+                let result =
+                    self.find_earlier_return(&rows, instruction.create_derived_return()).await?;
+                return Ok(Ok(result.map_or_else(
+                    || miss.into_status(),
+                    |own| TransactionStatus::from_result(&own),
+                )));
             }
         };
         Ok(Err(instruction.create_rejection(fault)))

@@ -3,8 +3,6 @@
 //! No query covers their records, and their route depends on the history and the directory. So only
 //! a recorded rejection is final.
 
-use std::cmp::Ordering;
-
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
 use wulan_payment_file::iso20022::fault::{DUPLICATE, FORBIDDEN_ELEMENT, Fault, UNKNOWN_ORIGINAL};
@@ -70,6 +68,18 @@ fn convert_answer(answer: Answer) -> Result<RecallRecord> {
     })
 }
 
+fn convert_claim(
+    result: Result<Reference, Answer>,
+) -> Result<Result<Reference, TransactionStatus>> {
+    Ok(match result {
+        Ok(reference) => Ok(reference),
+        Err(answer) => match convert_answer(answer)? {
+            RecallRecord::Unknown(status) => Err(status),
+            _ => Err(create_duplicate_status()),
+        },
+    })
+}
+
 impl MessageRun {
     /// A request goes to the bank that was paid, whichever it names, if its ids leave no doubt about the payment.
     async fn find_recalled_payment(
@@ -77,31 +87,32 @@ impl MessageRun {
         message: &RecallMessage,
     ) -> Result<Result<FoundPayment, Miss>> {
         let mut original = message.original.clone();
-        let result = self.find_payment(&original, PaymentKind::Transfer, true).await?;
-        if message.kind != RecallKind::Request
-            || matches!(result, Ok(_) | Err(Miss::Absent(_)))
-            || original.list_references().is_empty()
-            || original.payee_bank.take().is_none()
-        {
-            return Ok(result);
-        }
-        let payment = match self.find_payment(&original, PaymentKind::Transfer, true).await? {
-            Ok(payment) if original.position.is_some() => return Ok(Ok(payment)),
-            Ok(payment) => payment,
-            Err(_) => return Ok(result),
+        // Between two given banks, the recall of any payment with that id reaches the right one.
+        let routed = if original.payee_bank.is_some() {
+            original.without_origin()
+        } else {
+            original.clone()
         };
-        let Some(position) = payment.result.position else { return Ok(result) };
-        let Ok(receipt) = self.fetch_row(&original, position).await? else { return Ok(result) };
-        let message = format!(
-            "the latest payment with that id, at {position}, went to another bank; state that bank, OrgnlIntrBkSttlmDt or OrgnlClrSysRef"
-        );
-        let fault = Fault::new(UNKNOWN_ORIGINAL, message);
-        Ok(match (self.compare_date(&original, &receipt).await?, original.get_uetr()) {
-            // The id was used again, and no search finds the earlier payment.
-            (Some(Ordering::Less), _) => Err(Miss::Absent(fault)),
-            (Some(Ordering::Equal), _) | (_, Some(_)) => Ok(payment),
-            (_, None) => Err(Miss::OtherPayment(fault)),
-        })
+        let miss = match self.find_payment(&routed, PaymentKind::Transfer, true).await? {
+            Err(miss @ (Miss::OtherPayment(_) | Miss::OtherEntry(_)))
+                if message.kind == RecallKind::Request =>
+            {
+                miss
+            }
+            result => return Ok(result),
+        };
+        let is_unique = !original.has_reusable_name() || original.has_stated_date();
+        if !original.list_references().is_empty()
+            && original.payee_bank.take().is_some()
+            && let Ok(payment) = self.find_payment(&original, PaymentKind::Transfer, true).await?
+        {
+            let message = "the latest payment with that id went to another bank; state that bank, OrgnlIntrBkSttlmDt or OrgnlClrSysRef";
+            return Ok(is_unique
+                .then_some(payment)
+                .ok_or_else(|| Miss::OtherPayment(Fault::new(UNKNOWN_ORIGINAL, message))));
+        }
+        // The id may have been used again, and no search finds the earlier debit.
+        Ok(Err(if original.has_reusable_name() { Miss::Absent(miss.into_fault()) } else { miss }))
     }
 
     /// Returns the route, and the original's entry if the replicas have it.
@@ -168,8 +179,10 @@ impl MessageRun {
         route: Route,
         derivation: &Derivation,
     ) -> Result<Result<Reference, TransactionStatus>> {
-        if let Claim::Reference(reference) = derivation.read_claim(&self.ledger, 0).await? {
-            return Ok(Ok(reference));
+        match derivation.read_claim(&self.ledger, 0).await? {
+            Claim::Reference(reference) => return Ok(Ok(reference)),
+            Claim::OtherContent => return Ok(Err(create_duplicate_status())),
+            Claim::Unused => {}
         }
         // Release 0.5.0 has made no claim for what it delivered, under any name of the original.
         let probes = (derivation.get_references().iter())
@@ -191,13 +204,29 @@ impl MessageRun {
                 RecallRecord::Undelivered => {}
             }
         }
-        Ok(match derivation.claim_reference(&self.ledger).await {
-            Ok(reference) => Ok(reference),
-            Err(answer) => match convert_answer(answer)? {
-                RecallRecord::Unknown(status) => Err(status),
-                _ => Err(create_duplicate_status()),
-            },
-        })
+        convert_claim(derivation.claim_reference(&self.ledger).await)
+    }
+
+    /// `alias` is the derivation of a copy whose search for the original fails, as it does after pruning.
+    async fn select_aliased_reference(
+        &self,
+        message: &RecallMessage,
+        route: Route,
+        [derivation, alias]: [&Derivation; 2],
+    ) -> Result<Result<Reference, TransactionStatus>> {
+        if derivation.has_same_claim(alias) {
+            return self.select_recall_reference(message, route, derivation).await;
+        } else if let Claim::Reference(reference) =
+            alias.read_claim(&self.ledger, self.ledger.read_current_height().await?).await?
+        {
+            return Ok(Ok(reference));
+        }
+        match self.select_recall_reference(message, route, derivation).await? {
+            Ok(reference) => convert_claim(
+                alias.record_claim(&self.ledger, &reference).await.map(|()| reference),
+            ),
+            Err(status) => Ok(Err(status)),
+        }
     }
 
     pub(super) async fn send_recall(&self, message: RecallMessage) -> Result<TransactionStatus> {
@@ -209,12 +238,14 @@ impl MessageRun {
             if message.kind == RecallKind::Request { route.0.bank } else { route.1.bank };
         let payment = entry.as_ref().map(|(entry, position)| (&entry.operation, *position));
         let account = AccountId { bank: route.0.bank, number: 0 };
-        let derivation = message.derivation_input.create_derivation(
-            account,
-            payer_bank,
-            &message.original,
-            payment,
-        );
+        let [derivation, alias] = [payment, None].map(|payment| {
+            message.derivation_input.create_derivation(
+                account,
+                payer_bank,
+                &message.original,
+                payment,
+            )
+        });
         if let Some(fault) = message.fault.clone() {
             let (purpose, code) = match fault.depends_on_state() {
                 true => (Purpose::Probe, StatusCode::Pending),
@@ -234,10 +265,11 @@ impl MessageRun {
                 RecallRecord::Unknown(status) => status,
             });
         }
-        let reference = match self.select_recall_reference(&message, route, &derivation).await? {
-            Ok(reference) => reference,
-            Err(status) => return Ok(status),
-        };
+        let reference =
+            match self.select_aliased_reference(&message, route, [&derivation, &alias]).await? {
+                Ok(reference) => reference,
+                Err(status) => return Ok(status),
+            };
         Ok(match self.submit_recall(&message, route, &reference, Purpose::Deliver).await? {
             // The claim shows that a copy has the record, whatever its route, tag key or name of the original.
             RecallRecord::Delivered | RecallRecord::Other(_) => DELIVERED,

@@ -1,7 +1,7 @@
 //! One delivery of a message.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
@@ -10,14 +10,12 @@ use tokio::sync::OnceCell;
 use tokio::time::sleep_until;
 use wulan_payment_file::MessageTimes;
 use wulan_payment_file::iso20022::{
-    DeliveryHeader, Instruction, InvalidTransaction, MessageKind, StatusCode, TransactionStatus,
+    DeliveryHeader, Instruction, InvalidTransaction, MAX_STALENESS, MessageKind, StatusCode,
+    TransactionStatus,
 };
 
 use super::MessageService;
 use super::ledger::MessageLedger;
-
-/// A correct replica's answers reflect every older receipt, even while it is idle.
-const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// A transaction's status, or else why it is to be rejected.
 pub(super) type Attempt = Result<TransactionStatus, InvalidTransaction>;

@@ -4,9 +4,10 @@ use std::collections::{HashMap, HashSet};
 use std::io::Cursor;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{BankId, Digest, PaymentTerms};
+use wulan_types::{BankId, ContentTag, Digest, PaymentTerms};
 
 use super::content::compute_content_tag;
+use super::derivation::separate_equal_returns;
 use super::fault::{DUPLICATE, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
 use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
@@ -15,11 +16,11 @@ use super::record::Record;
 use super::references::{
     TransactionIds, check_spelling, has_derived_reference, list_possible_references, read_ids,
 };
-use super::returns::{ReturnInstruction, separate_instructions};
+use super::returns::ReturnInstruction;
 use super::status_report::{ReportedMessage, TransactionStatus};
 use super::terms::{convert_return_terms, find_stated_date, has_zone_fault};
 use super::xml_reader::MessageReader;
-use super::{AccountMap, MessageRules, transfers};
+use super::{AccountMap, DerivationInput, DerivedReturn, MessageRules, Original, transfers};
 use crate::list::{MessageTimes, Row, check_row};
 
 /// The most transactions of one message.
@@ -60,6 +61,21 @@ pub struct InvalidTransaction {
     /// Whether it is a return without `RtrId`. Its credit and the claims then decide the reference of a
     /// copy, which `rows` may lack.
     pub has_derived_reference: bool,
+    /// Present for such a return, unless its ids are malformed.
+    pub derived_return: Option<Box<DerivedReturn>>,
+}
+
+impl Instruction {
+    /// Returns the input, the original and the content tag of a return without `RtrId`, valid or not.
+    fn get_derivation_parts(&mut self) -> Option<(&mut DerivationInput, &Original, ContentTag)> {
+        match self {
+            Self::Return(own) => own.get_derivation_parts(),
+            Self::Reject(InvalidTransaction { rows, derived_return: Some(own), .. }) => {
+                Some((&mut own.input, &own.original, rows.first()?.terms.content_tag?))
+            }
+            _ => None,
+        }
+    }
 }
 
 /// What the answer to a message repeats of it.
@@ -117,6 +133,7 @@ fn create_rejection(error: &anyhow::Error) -> Instruction {
         rows: Vec::new(),
         needs_record: false,
         has_derived_reference: false,
+        derived_return: None,
     })
 }
 
@@ -125,19 +142,17 @@ fn create_rejection(error: &anyhow::Error) -> Instruction {
 fn separate_returns(instructions: &mut [Instruction]) {
     let mut keys = HashSet::new();
     for instruction in instructions.iter_mut() {
-        let Instruction::Return(own) = instruction else { continue };
-        let Some(name) = own.find_credit_name() else { continue };
-        let content_tag = own.create_unpayable_row().terms.content_tag;
-        if !keys.insert((name, content_tag.map(|tag| tag.digest))) {
+        let Some((_, original, content_tag)) = instruction.get_derivation_parts() else { continue };
+        // The tag covers the agents and the position, but not the spaces inside an id.
+        let name =
+            original.list_references().into_iter().next().filter(|_| original.position.is_none());
+        if !keys.insert((name, content_tag.digest)) {
             let message =
                 "an earlier transaction of the message returns the same credit; give each an RtrId";
             *instruction = create_rejection(&Fault::new(DUPLICATE, message).into());
         }
     }
-    separate_instructions(instructions.iter_mut().filter_map(|instruction| match instruction {
-        Instruction::Return(own) => Some(&mut **own),
-        _ => None,
-    }));
+    separate_equal_returns(instructions.iter_mut().filter_map(Instruction::get_derivation_parts));
 }
 
 impl DeliveryReader<'_> {
@@ -217,6 +232,7 @@ impl DeliveryReader<'_> {
                     rows: vec![Row::create_unpayable(self.bank, row.reference.clone(), row.terms)],
                     needs_record: true,
                     has_derived_reference: false,
+                    derived_return: None,
                 },
                 Instruction::Return(own) => own.create_rejection(fault.clone()),
                 Instruction::Followup(_) | Instruction::Reject(_) => continue,
@@ -264,7 +280,21 @@ impl DeliveryReader<'_> {
             || check_spelling(kind, record).is_err();
         let needs_record = needs_record && !rows.is_empty();
         let has_derived_reference = has_derived_reference(kind, record);
-        Instruction::Reject(InvalidTransaction { fault, rows, needs_record, has_derived_reference })
+        let parse_derived_return = || {
+            let input = DerivationInput::parse_record(kind, header, record).ok()??;
+            let original =
+                Original::parse_record(record, "OrgnlClrSysRef", self.rules.currency).ok()?;
+            Some(DerivedReturn { input, original }.into())
+        };
+        let derived_return =
+            (has_derived_reference && needs_record).then(parse_derived_return).flatten();
+        Instruction::Reject(InvalidTransaction {
+            fault,
+            rows,
+            needs_record,
+            has_derived_reference,
+            derived_return,
+        })
     }
 
     fn resolve_transaction(

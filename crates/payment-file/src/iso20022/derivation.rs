@@ -7,11 +7,13 @@ use wulan_types::{
     AccountId, BankId, ContentTag, Digest, EntryPosition, Operation, Reference, hash_value,
 };
 
-use super::Original;
 use super::content::compute_content_tag;
 use super::kind::MessageKind;
 use super::record::Record;
-use super::references::{derive_reference, find_id, is_uetr, normalize_id, parse_reference};
+use super::references::{
+    derive_reference, find_id, find_uetr_or_id, is_uetr, normalize_id, parse_reference,
+};
+use super::{Document, Original};
 use crate::payment::{Derivation, SharedReference};
 
 /// The elements that name an original.
@@ -27,6 +29,14 @@ pub struct DerivationInput {
     placeholder: Option<Reference>,
     /// Equal for the transactions that differ only in [`NAME_PATHS`].
     content_tag: ContentTag,
+}
+
+/// What shows the result of a return without `RtrId`, whichever banks its agents are by now.
+#[derive(Debug, Clone)]
+pub struct DerivedReturn {
+    pub input: DerivationInput,
+    /// It has no banks.
+    pub original: Original,
 }
 
 fn create_claim_reference(digest: Digest) -> Reference {
@@ -45,14 +55,35 @@ impl DerivationInput {
         }
         let mut unnamed = record.clone();
         unnamed.fields.retain(|(path, ..)| !NAME_PATHS.contains(&&record.arena[path.clone()]));
+        let (message_id, position) =
+            (header.require_text(kind.get_layout().message_id)?, record.get_id("OrgnlClrSysRef")?);
+        let has_position = position.parse::<EntryPosition>().is_ok();
+        let own_reference = if has_position || kind == MessageKind::Return {
+            parse_reference(kind, header, record)?
+        } else {
+            // `parse_reference` omits `OrgnlTxId` beside any text with a colon. No release has sent a recall under that.
+            derive_reference(
+                message_id,
+                find_uetr_or_id(record, "OrgnlUETR", "OrgnlTxId")?.as_ref(),
+                position,
+            )
+        };
         Ok(Some(Self {
             kind,
-            message_id: header.require_text(kind.get_layout().message_id)?.into(),
-            own_reference: parse_reference(kind, header, record)?,
-            has_position: record.get_id("OrgnlClrSysRef")?.parse::<EntryPosition>().is_ok(),
+            message_id: message_id.into(),
+            own_reference,
+            has_position,
             placeholder: record.get_id("RtrId")?.try_into().ok(),
             content_tag: compute_content_tag(header, &unnamed),
         }))
+    }
+
+    /// Makes the other parts that a recall carries part of its claim's content.
+    pub(super) fn add_preamble(&mut self, document: &Document) {
+        self.content_tag.digest = hash_value(
+            "claim-preamble",
+            &(self.content_tag.digest, document.list_preamble_digests()),
+        );
     }
 
     /// Lists the own reference, and then those of the other names of the original.

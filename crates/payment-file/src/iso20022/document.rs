@@ -4,10 +4,10 @@
 use std::io::Cursor;
 
 use anyhow::{Context, Result, ensure};
-use wulan_types::{BankId, Currency, Date, Operation, RecallKind, ReferencedTransfer};
+use wulan_types::{BankId, Currency, Date, Digest, Operation, RecallKind, ReferencedTransfer};
 
 use super::agents::{Agent, find_agent_account, find_unresolved_agent, has_other_bank};
-use super::content::format_remittance;
+use super::content::{compute_content_tag, format_remittance};
 use super::elements::check_elements;
 use super::kind::MessageKind;
 use super::named_elements::{CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS};
@@ -15,7 +15,7 @@ use super::record::Record;
 use super::references::{TransactionIds, parse_reference, read_ids};
 use super::terms::parse_date;
 use super::xml_reader::MessageReader;
-use super::{AccountMap, DerivationInput, NAMESPACE_PREFIX, Original};
+use super::{AccountMap, DerivationInput, MAX_ID_CHARACTERS, NAMESPACE_PREFIX, Original};
 
 const START: &str = "<Document xmlns=\"";
 /// The records before the transactions that concern each of them.
@@ -171,7 +171,10 @@ impl Document {
                 || DerivationInput::parse_record(*kind, header, transaction)
                     .is_ok_and(|own| own.is_some_and(derives_reference)))
             && Original::parse_record(transaction, "OrgnlClrSysRef", currency).is_ok_and(|own| {
+                // The ledger has no `TxId` beside a UETR, so another value must name such a credit.
+                let name_length = credit.get_reference().map(|own| own.as_str().chars().count());
                 own.position.is_some() == has_position
+                    && !(own.has_reusable_name() && name_length > Some(MAX_ID_CHARACTERS))
                     && own.check_transfer(credit, position).is_ok()
             })
     }
@@ -223,6 +226,15 @@ impl Document {
                 .find_map(|own| find_unresolved_agent(own, path))
         };
         paths[side].iter().copied().find_map(find_first).as_ref() == Some(agent)
+    }
+
+    pub(super) fn get_message_id(&self) -> &str {
+        self.header.get_id(self.kind.get_layout().message_id).unwrap_or_default()
+    }
+
+    /// Hashes the records between the header and the transaction, which no content tag covers.
+    pub(super) fn list_preamble_digests(&self) -> Vec<Digest> {
+        self.preamble.iter().map(|own| compute_content_tag(&self.header, own).digest).collect()
     }
 
     pub(super) fn find_settlement_date(&self) -> Option<Date> {

@@ -1,7 +1,5 @@
 //! The messages about an earlier payment that move no money: pacs.028, pacs.002, camt.056 and camt.029.
 
-use std::collections::HashMap;
-
 use anyhow::{Context, Result, bail};
 use jiff::Timestamp;
 use wulan_types::{
@@ -16,8 +14,10 @@ use super::fault::{
     UNKNOWN_AGENT, WithCode,
 };
 use super::kind::MessageKind;
+use super::original_groups::OriginalGroups;
 use super::record::Record;
-use super::{AccountMap, DerivationInput, MessageRules, Original};
+use super::terms::find_acceptance_time;
+use super::{AccountMap, DerivationInput, Document, MessageRules, Original};
 
 const PAYER_PATH: &str = "OrgnlTxRef/DbtrAgt";
 const PAYEE_PATH: &str = "OrgnlTxRef/CdtrAgt";
@@ -65,8 +65,7 @@ pub(super) struct FollowupReader<'a> {
     header: Record,
     /// The first `OrgnlMsgNmId` before the transactions.
     definition: Option<String>,
-    /// Each `OrgnlGrpInfAndSts` of a pacs.002, by its `OrgnlMsgId`.
-    groups: HashMap<String, Record>,
+    groups: OriginalGroups,
     has_transaction: bool,
     /// The name and the container of the latest group, until a transaction has carried it.
     unsent_group: Option<(String, usize)>,
@@ -143,9 +142,10 @@ impl<'a> FollowupReader<'a> {
                 .definition
                 .take()
                 .or_else(|| record.list_texts("OrgnlMsgNmId").next().map(String::from));
-            if self.kind == MessageKind::Status && is_group {
-                self.groups
-                    .insert(record.get_id("OrgnlMsgId").unwrap_or_default().into(), record.clone());
+            if matches!(self.kind, MessageKind::Status | MessageKind::StatusRequest)
+                && (is_group || record.name == "OrgnlGrpInf")
+            {
+                self.groups.add_group(record);
             }
         }
     }
@@ -186,13 +186,26 @@ impl<'a> FollowupReader<'a> {
             }
             _ => self.find_original_bank(record, PAYER_PATH)?,
         };
-        original.payee_bank = self.find_account(&[(record, PAYEE_PATH)]).map(|own| own.bank);
+        // Without another agent, the receiver of a camt.056 is the payee's bank.
+        let mut payee_paths = vec![(record, PAYEE_PATH)];
+        if self.kind == MessageKind::Recall && !record.has_path_prefix(PAYEE_PATH) {
+            payee_paths = vec![(record, "Assgne"), (&self.header, "Assgne/Agt")];
+        }
+        original.payee_bank = self.find_account(&payee_paths).map(|own| own.bank);
+        if self.kind == MessageKind::StatusRequest {
+            let find_date = || Some(self.rules.time_zone.get_date(find_acceptance_time(record)?));
+            original.date = original.date.or_else(find_date);
+        }
+        // A camt.029 goes to the payer's bank, whichever of its payments it concerns.
+        if self.kind != MessageKind::RecallAnswer {
+            original.set_origin(self.groups.get_message_id(record), &self.rules.time_zone);
+        }
         // A pacs.002 moves money, so its agents must match in any case.
         if self.kind != MessageKind::Status {
             let payer_agent = find_unresolved_agent(record, PAYER_PATH);
             original.agents = [
                 payer_agent.filter(|_| self.kind != MessageKind::Recall),
-                find_unresolved_agent(record, PAYEE_PATH),
+                payee_paths.iter().find_map(|(record, path)| find_unresolved_agent(record, path)),
             ];
         }
         Ok(original)
@@ -245,26 +258,22 @@ impl<'a> FollowupReader<'a> {
             (record, "Assgne"),
             (header, "Assgne/Agt"),
         ];
+        // A later directory may have an agent that this one lacks.
+        let has_agent = others.iter().any(|(record, path)| record.has_path_prefix(path));
         (self
             .find_original_bank(record, PAYER_PATH)?
             .or_else(|| Some(self.find_account(&others)?.bank)))
         .with_context(|| {
-            format!("{PAYER_PATH} is missing, and nothing else names the payer's bank")
+            format!("{PAYER_PATH} is missing, and no other agent of the payer's bank is in the directory")
         })
-        .with_code(MISSING_ELEMENT)
-    }
-
-    /// Returns the record whose status applies to `record` unless that has its own.
-    fn find_group(&self, record: &Record) -> Option<&Record> {
-        match record.list_texts("OrgnlGrpInf/OrgnlMsgId").next() {
-            Some(id) => self.groups.get(id.trim_ascii()),
-            None => self.groups.values().next().filter(|_| self.groups.len() == 1),
-        }
+        .with_code(if has_agent { UNKNOWN_AGENT } else { MISSING_ELEMENT })
     }
 
     fn parse_answer(&self, record: &Record) -> Result<Followup> {
-        let group = self.find_group(record);
-        let status = match (record.find_text("TxSts")?, group) {
+        let status = record.find_text("TxSts")?;
+        let group =
+            self.groups.find_group(record).or_else(|error| status.map(|_| None).ok_or(error))?;
+        let status = match (status, group) {
             (None, Some(group)) if group.has_path_prefix("GrpSts") => {
                 group.require_text("GrpSts")?
             }
@@ -319,10 +328,14 @@ impl<'a> FollowupReader<'a> {
                 format!("{path} is bank {bank}, but this is the gateway of bank {own_bank}");
             (bank != own_bank).then(|| Fault::new(FORBIDDEN_TRANSACTION, message))
         });
-        let derivation_input = DerivationInput::parse_record(self.kind, header, record)?;
+        let mut derivation_input = DerivationInput::parse_record(self.kind, header, record)?
+            .context("a recall has a derived reference")?;
+        if let Ok(document) = Document::parse_remittance(&document) {
+            derivation_input.add_preamble(&document);
+        }
         Ok(RecallMessage {
             kind,
-            derivation_input: derivation_input.context("a recall has a derived reference")?,
+            derivation_input,
             content_tag: compute_content_tag(header, record),
             document,
             is_original_expired: has_expired_date(&original, self.rules),

@@ -14,7 +14,9 @@ mod followups;
 mod group_header;
 mod kind;
 mod named_elements;
+mod origin;
 mod original;
+mod original_groups;
 mod portable;
 mod record;
 mod references;
@@ -43,14 +45,15 @@ pub use self::delivery::{
     Delivery, DeliveryHeader, DeliveryReader, Instruction, InvalidTransaction,
     MAX_DELIVERY_TRANSACTIONS,
 };
-pub use self::derivation::DerivationInput;
+pub use self::derivation::{DerivationInput, DerivedReturn};
 pub use self::document::Document;
 pub use self::followups::{Followup, RecallMessage};
 pub use self::kind::MessageKind;
-pub use self::original::{Original, describe_mismatch};
+pub use self::origin::Origin;
+pub use self::original::{Original, describe_mismatch, lacks_transaction_id};
 pub use self::references::is_uetr;
 pub(crate) use self::references::{check_id_spelling, list_id_spellings};
-pub use self::returns::{ReturnInstruction, ReturnMessage, resolve_returns};
+pub use self::returns::{MAX_STALENESS, ReturnInstruction, ReturnMessage, resolve_returns};
 pub use self::statement::{CamtWriter, format_statement};
 pub(crate) use self::status_report::is_report_on;
 pub use self::status_report::{

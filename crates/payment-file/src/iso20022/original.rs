@@ -3,11 +3,9 @@
 //! A position selects an entry, and every other stated value must match it. Without one, the name is
 //! only a search, whose failure is never final.
 
-use std::cmp::Ordering;
-
 use anyhow::{Context, Result, bail, ensure};
 use wulan_types::{
-    BankId, ContentRule, Currency, Date, EntryPosition, Operation, PaymentDate, Receipt, Reference,
+    BankId, ContentRule, Currency, Date, EntryPosition, Micros, Operation, Receipt, Reference,
     TimeZone,
 };
 
@@ -15,11 +13,13 @@ use super::Document;
 use super::MAX_ID_CHARACTERS;
 use super::agents::Agent;
 use super::fault::{Fault, MISSING_ELEMENT, UNKNOWN_ORIGINAL, WithCode};
+use super::origin::{Origin, StatedOrigin};
 use super::record::Record;
 use super::references::{is_absent_id, list_id_spellings, normalize_id};
 use super::terms::parse_date;
 
 const AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
+const ABSENT_ID_MESSAGE: &str = "it has no TxId, which does not match OrgnlTxId; omit that or, in a return, state OrgnlIntrBkSttlmAmt";
 const DATE_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmDt", "OrgnlTxRef/IntrBkSttlmDt"];
 /// In the order of [`super::TransactionIds`].
 const ID_PATHS: [&str; 4] = ["OrgnlInstrId", "OrgnlEndToEndId", "OrgnlTxId", "OrgnlUETR"];
@@ -33,8 +33,10 @@ pub struct Original {
     /// The stated agents from which today's directory has given `payer_bank` and `payee_bank`. The
     /// payment may have been made under another directory.
     pub(super) agents: [Option<Agent>; 2],
-    /// The earliest of [`DATE_PATHS`]. It only tells apart payments with one name.
+    /// The earliest of [`DATE_PATHS`].
     pub(super) date: Option<Date>,
+    /// Present only if `OrgnlTxId` alone selects the payment.
+    origin: Option<StatedOrigin>,
     /// Whether `OrgnlTxId` may be the `RtrId` of a return of the payment with this UETR.
     pub(super) may_name_return: bool,
     /// Those of [`ID_PATHS`], as they are written.
@@ -51,6 +53,22 @@ fn parse_document(receipt: &Receipt) -> Option<Document> {
     Document::parse_remittance(receipt.remittance.as_ref()?.get_text()?).ok()
 }
 
+/// Returns whether `operation` came from a message, which may have ids beside its reference.
+fn is_from_message(operation: &Operation) -> bool {
+    (operation.get_content_tag())
+        .is_some_and(|tag| tag.rule.get_base_rule() == ContentRule::ISO_TRANSACTION)
+}
+
+fn has_long_reference(operation: &Operation) -> bool {
+    operation.get_reference().is_some_and(|own| own.as_str().chars().count() > MAX_ID_CHARACTERS)
+}
+
+/// Returns whether the transfer of `operation` has nothing that an `OrgnlTxId` could repeat.
+pub fn lacks_transaction_id(operation: &Operation) -> bool {
+    operation.get_reference().is_none()
+        || (has_long_reference(operation) && !is_from_message(operation))
+}
+
 impl Original {
     /// Other text at `position_path` than a position is the sender's own, and is ignored.
     pub(super) fn parse_record(
@@ -65,6 +83,7 @@ impl Original {
             payee_bank: None,
             agents: [None, None],
             date: dates.flat_map(|text| parse_date(text.trim_ascii())).min(),
+            origin: None,
             may_name_return: false,
             ids: Default::default(),
             // One in another currency is not the ledger's amount.
@@ -80,6 +99,31 @@ impl Original {
             bail!(Fault::new(MISSING_ELEMENT, message));
         }
         Ok(original)
+    }
+
+    /// Makes its date, or else `message_id`, part of the comparison, unless it has a unique name.
+    pub(super) fn set_origin(&mut self, message_id: &str, time_zone: &TimeZone) {
+        if self.has_reusable_name() {
+            self.origin = StatedOrigin::new(self.date, message_id, time_zone);
+        }
+    }
+
+    pub fn without_origin(&self) -> Self {
+        Self { origin: None, ..self.clone() }
+    }
+
+    /// Returns whether only `OrgnlTxId` selects the payment.
+    pub fn has_reusable_name(&self) -> bool {
+        self.position.is_none() && self.get_uetr().is_none()
+    }
+
+    pub fn check_origin(&self, origin: &Origin) -> Result<()> {
+        self.origin.as_ref().map_or(Ok(()), |own| own.check_origin(origin))
+    }
+
+    /// Returns whether a payment that precedes the block of `ledger_time` can match.
+    pub fn may_precede(&self, ledger_time: Micros) -> bool {
+        self.origin.as_ref().is_none_or(|own| own.may_precede(ledger_time))
     }
 
     pub fn get_uetr(&self) -> Option<&str> {
@@ -123,8 +167,20 @@ impl Original {
     pub fn has_details(&self) -> bool {
         self.ids.iter().flatten().count() > 1
             || self.position.is_some()
-            || self.payee_bank.is_some()
-            || self.amounts != [None; 2]
+            || self.origin.is_some()
+            || self.needs_entry()
+    }
+
+    /// Returns whether it states what may show another payment than the one that has its reference's record.
+    pub fn needs_entry(&self) -> bool {
+        let may_be_return = self.may_name_return
+            && self.payer_bank.is_none()
+            && self.ids[2..].iter().all(Option::is_some);
+        self.position.is_none()
+            && (self.payee_bank.is_some()
+                || self.amounts != [None; 2]
+                || self.has_stated_date()
+                || may_be_return)
     }
 
     /// A recall moves nothing, so its amounts are for the other bank to check.
@@ -136,12 +192,22 @@ impl Original {
         self.amounts.iter().flatten().all(|&own| own == amount)
     }
 
+    /// Returns this original without its `OrgnlTxId`, if that may be the hub's own id for a transfer
+    /// that [`lacks_transaction_id`]. The amount then confirms the position.
+    pub fn without_own_id(&self) -> Option<Self> {
+        let mut original = self.clone();
+        original.ids[2].take()?;
+        (self.position.is_some() && self.get_uetr().is_none() && self.amounts != [None; 2])
+            .then_some(original)
+    }
+
     pub fn has_agent(&self) -> bool {
         self.agents != [None, None]
     }
 
-    pub fn has_date(&self) -> bool {
-        self.date.is_some()
+    /// Returns whether its date is compared.
+    pub fn has_stated_date(&self) -> bool {
+        matches!(self.origin, Some(StatedOrigin::Date(..)))
     }
 
     /// Returns this original without the banks of the agents that the message of `receipt` has too.
@@ -163,27 +229,6 @@ impl Original {
             });
         }
         Some(original)
-    }
-
-    /// Compares the stated date with those of the payment of `receipt`: its own, its message's and that
-    /// of its block. Returns `None` if none is stated, or if only an absent remittance could have it.
-    pub fn compare_date(&self, receipt: &Receipt, time_zone: &TimeZone) -> Option<Ordering> {
-        let (stated, terms) = (self.date?, receipt.proof.entry.operation.get_terms());
-        let document = parse_document(receipt);
-        let mut dates = vec![time_zone.get_date(receipt.certificate.header.ledger_time)];
-        dates.extend(document.as_ref().and_then(Document::find_settlement_date));
-        dates.extend(terms.date.map(|date| match date {
-            PaymentDate::Day(day) => day,
-            PaymentDate::AcceptedAt(time) => time_zone.get_date(time),
-        }));
-        if dates.contains(&stated) {
-            return Some(Ordering::Equal);
-        }
-        let is_message = (terms.content_tag)
-            .is_some_and(|tag| tag.rule.get_base_rule() == ContentRule::ISO_TRANSACTION);
-        let has_all_dates =
-            document.is_some() || !is_message || matches!(terms.date, Some(PaymentDate::Day(_)));
-        dates.iter().min().filter(|_| has_all_dates).map(|first| stated.cmp(first))
     }
 
     fn check_banks(&self, payer_bank: BankId, payee_bank: BankId) -> Result<()> {
@@ -215,9 +260,10 @@ impl Original {
         );
         self.check_uetr(operation.get_reference())?;
         let reference = operation.get_reference().map_or("", Reference::as_str);
+        ensure!(!reference.is_empty() || self.get_transaction_id().is_none(), ABSENT_ID_MESSAGE);
         // A longer reference is a UETR, and only the remittance has the `TxId` beside it.
         ensure!(
-            reference.chars().count() > MAX_ID_CHARACTERS
+            has_long_reference(operation)
                 || self.get_transaction_id().is_none_or(|id| is_same_id(id, reference)),
             "its reference {reference:?} does not match OrgnlTxId"
         );
@@ -263,20 +309,42 @@ impl Original {
         self.check_banks(transfer.to.bank, transfer.from.bank)
     }
 
-    /// Returns whether it states an id that only the remittance of `operation` has.
+    /// Returns whether it states a value that only the receipt and the remittance of `operation` have.
     pub fn needs_remittance(&self, operation: &Operation) -> bool {
         let reference = operation.get_reference().map_or("", Reference::as_str);
         self.ids[..2] != [None, None]
+            || matches!(self.origin, Some(StatedOrigin::MessageId(_)))
+            || self.check_origin(&Origin::new(operation, None, None)).is_err()
             || self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference))
     }
 
-    /// Fails if the remittance of `receipt` is a message with other ids. Returns whether it is a message.
-    pub fn check_remittance(&self, receipt: &Receipt) -> Result<bool> {
-        let reference = receipt.proof.entry.operation.get_reference().map_or("", Reference::as_str);
-        let Some(document) = parse_document(receipt) else {
-            let is_other_id =
-                self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference));
-            ensure!(!(self.may_name_return && is_other_id), "it has no TxId to match OrgnlTxId");
+    /// Fails if the payment of `operation` has another origin, or is a message with other ids. Returns
+    /// whether it is a message. `receipt` is absent for a rejection, and after pruning.
+    pub fn check_remittance(
+        &self,
+        operation: &Operation,
+        receipt: Option<&Receipt>,
+    ) -> Result<bool> {
+        if self.origin.is_some() && operation.get_return().is_none() {
+            let ledger_time = receipt.map(|own| own.certificate.header.ledger_time);
+            self.check_origin(&Origin::new(
+                operation,
+                ledger_time,
+                receipt.and_then(|own| own.remittance.as_ref()),
+            ))?;
+        }
+        let reference = operation.get_reference().map_or("", Reference::as_str);
+        let Some(document) = receipt.and_then(parse_document) else {
+            if self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference)) {
+                ensure!(
+                    !self.may_name_return || receipt.is_none(),
+                    "it has no TxId to match OrgnlTxId"
+                );
+                ensure!(
+                    self.get_uetr().is_some() || !lacks_transaction_id(operation),
+                    ABSENT_ID_MESSAGE
+                );
+            }
             return Ok(false);
         };
         for ((path, stated), actual) in ID_PATHS[..3].iter().zip(&self.ids).zip(document.read_ids())

@@ -44,7 +44,11 @@ pub(super) fn find_id(record: &Record, path: &str) -> Result<Option<Reference>> 
     Ok(id.map(str::parse).transpose()?)
 }
 
-fn find_uetr_or_id(record: &Record, uetr_path: &str, id_path: &str) -> Result<Option<Reference>> {
+pub(super) fn find_uetr_or_id(
+    record: &Record,
+    uetr_path: &str,
+    id_path: &str,
+) -> Result<Option<Reference>> {
     match record.find_text(uetr_path)? {
         Some(text) => parse_uetr(text).map(Some),
         None => find_id(record, id_path),

@@ -2,13 +2,15 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{Read, Seek};
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
+use tokio::time::{Instant, sleep_until};
 use wulan_client::{Client, ClientError};
 use wulan_types::{
-    BankId, Committee, CreditReturn, EntryPosition, Page, PageScope, PaymentDate, PaymentTerms,
-    Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
+    BankId, Committee, ContentTag, CreditReturn, EntryPosition, Page, PageScope, PaymentDate,
+    PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
@@ -21,7 +23,10 @@ use super::record::Record;
 use super::references::find_original_reference;
 use super::terms::convert_return_terms;
 use super::xml_reader::MessageReader;
-use super::{AccountMap, DerivationInput, InvalidTransaction, MessageRules, Original, fill_cells};
+use super::{
+    AccountMap, DerivationInput, DerivedReturn, InvalidTransaction, MessageRules, Original,
+    fill_cells, lacks_transaction_id,
+};
 use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
 use crate::payment::RECEIPT_CHUNK_LENGTH;
 use crate::{ClusterLedger, RunError};
@@ -31,6 +36,8 @@ const ORIGINAL_AGENTS: [&str; 2] = ["OrgnlTxRef/CdtrAgt", "OrgnlTxRef/DbtrAgt"];
 const ORIGINAL_AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
+/// A correct replica's answers reflect every older receipt, even while it is idle.
+pub const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// One return, whose credit is not looked up yet.
 pub struct ReturnInstruction {
@@ -62,8 +69,14 @@ impl ReturnInstruction {
         let [payee_bank, payer_bank] = transaction.with_agents(account_map, |agents| {
             let [payee_bank, payer_bank] = [0, 1].map(|side| {
                 let original = find_agent(record, ORIGINAL_AGENTS[side], account_map);
-                let agent = agents[side].cloned().map_or(original, |agent| Ok(Some(agent)))?;
                 let name = INSTRUCTION_AGENTS[side];
+                if let (Some(Agent::Mapped(own)), Ok(Some(Agent::Mapped(other)))) = (agents[side], &original)
+                    && own.bank != other.bank
+                {
+                    let message = format!("{name} is bank {}, but {} is bank {}", own.bank, ORIGINAL_AGENTS[side], other.bank);
+                    bail!(Fault::new(UNKNOWN_AGENT, message));
+                }
+                let agent = agents[side].cloned().map_or(original, |agent| Ok(Some(agent)))?;
                 (agent.as_ref().and_then(Agent::get_bank))
                     .with_context(|| format!("{name}/FinInstnId/BICFI is missing, or neither in the directory nor in the account map"))
                     .with_code(UNKNOWN_AGENT)
@@ -80,6 +93,10 @@ impl ReturnInstruction {
         }
         let mut original = Original::parse_record(record, "OrgnlClrSysRef", currency)?;
         (original.payer_bank, original.payee_bank) = (Some(payer_bank), Some(payee_bank));
+        original.set_origin(
+            record.get_id("OrgnlGrpInf/OrgnlMsgId").unwrap_or_default(),
+            &rules.time_zone,
+        );
         Ok(Self {
             line: record.line,
             positions: Vec::from_iter(original.position),
@@ -108,12 +125,17 @@ impl ReturnInstruction {
         &self.original
     }
 
-    /// Returns what only a return of the same credit shares with this one, if its reference is derived.
-    pub(super) fn find_credit_name(&self) -> Option<(BankId, String)> {
-        let reference = self.original.list_references().into_iter().next();
-        let name = (self.original.position.map(|own| format!("position {own}")))
-            .or(reference.map(|own| format!("name {own}")));
-        name.filter(|_| self.derivation_input.is_some()).map(|own| (self.payer_bank, own))
+    /// Returns the input, the original and the content tag of a return without `RtrId`.
+    pub(super) fn get_derivation_parts(
+        &mut self,
+    ) -> Option<(&mut DerivationInput, &Original, ContentTag)> {
+        Some((self.derivation_input.as_mut()?, &self.original, self.terms.content_tag?))
+    }
+
+    pub fn create_derived_return(&self) -> Option<Box<DerivedReturn>> {
+        let (input, mut original) = (self.derivation_input.clone()?, self.original.clone());
+        (original.payer_bank, original.payee_bank) = (None, None);
+        Some(DerivedReturn { input, original }.into())
     }
 
     /// Returns the row that records this return as rejected.
@@ -129,6 +151,7 @@ impl ReturnInstruction {
             rows: vec![self.create_unpayable_row()],
             needs_record: true,
             has_derived_reference: self.derivation_input.is_some(),
+            derived_return: self.create_derived_return(),
         }
     }
 
@@ -149,7 +172,7 @@ impl ReturnInstruction {
         self.original.list_references().first().map(Reference::to_string).unwrap_or_default()
     }
 
-    /// Fails unless the verified `credit` is the original, and can be returned.
+    /// Fails unless the verified `credit` can be returned. The caller compares it with the original.
     pub fn create_row(&self, credit: &Receipt, committee: &Committee) -> Result<Row> {
         let (operation, position) = (&credit.proof.entry.operation, credit.get_position());
         let credit_return = CreditReturn::new(
@@ -158,8 +181,6 @@ impl ReturnInstruction {
             self.order.clone(),
             self.document.as_deref().unwrap_or(&self.remittance).as_bytes(),
         )?;
-        self.original.check_transfer(operation, position)?;
-        self.original.check_remittance(credit)?;
         let ReferencedTransfer { from, to, amount, .. } = credit_return.transfer;
         let row = Row {
             line: self.line,
@@ -184,19 +205,39 @@ impl ReturnInstruction {
         builder: &mut ListBuilder,
     ) -> Result<()> {
         let (row, mut cells) = (self.create_row(credit, committee)?, StringRecord::new());
+        let operation = &credit.proof.entry.operation;
+        // `check_own_id` has found no other credit with that id.
+        let unnamed = self.original.without_own_id().filter(|_| lacks_transaction_id(operation));
+        let original = unnamed.as_ref().unwrap_or(&self.original);
+        original.check_transfer(operation, credit.get_position())?;
+        original.check_remittance(operation, Some(credit))?;
         let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), &self.format_name()];
         fill_cells(&mut cells, &row.payment, ids);
         builder.add_row(row, &cells)
     }
 }
 
-/// See [`separate_equal_returns`].
-pub(super) fn separate_instructions<'a>(
-    instructions: impl Iterator<Item = &'a mut ReturnInstruction>,
-) {
-    separate_equal_returns(instructions.filter_map(|own| {
-        Some((own.derivation_input.as_mut()?, &own.original, own.terms.content_tag?))
-    }));
+/// Fails if `credit` has no `TxId`, and another credit has the `OrgnlTxId` of `instruction`.
+async fn check_own_id(
+    client: &Client,
+    instruction: &ReturnInstruction,
+    credit: &Receipt,
+    started_at: Instant,
+) -> Result<(), RunError> {
+    let ReturnInstruction { line, original, payer_bank, .. } = instruction;
+    if !lacks_transaction_id(&credit.proof.entry.operation) || original.without_own_id().is_none() {
+        return Ok(());
+    }
+    sleep_until(started_at + MAX_STALENESS).await;
+    for reference in original.list_references() {
+        if let Some(other) = client.find_credit(*payer_bank, reference).await? {
+            let position = other.get_position();
+            Err(anyhow!(
+                "line {line}: OrgnlTxId names the credit at {position}, which does not match OrgnlClrSysRef"
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 /// Scans the feed once for all instructions without a position. Unlike a query for each, it covers archives.
@@ -265,7 +306,9 @@ pub fn parse_returns(
         );
         Ok(())
     })?;
-    separate_instructions(instructions.iter_mut());
+    separate_equal_returns(
+        instructions.iter_mut().filter_map(ReturnInstruction::get_derivation_parts),
+    );
     Ok(ReturnMessage { identity, instructions, builder: rules.create_builder() })
 }
 
@@ -274,6 +317,7 @@ pub async fn resolve_returns(
     ledger @ ClusterLedger { client, cluster }: &ClusterLedger,
     ReturnMessage { identity, mut instructions, mut builder }: ReturnMessage,
 ) -> Result<PaymentList, RunError> {
+    let started_at = Instant::now();
     locate_credits(client, &mut instructions).await?;
     let positions =
         instructions.iter().map(ReturnInstruction::get_position).collect::<Result<Vec<_>>>()?;
@@ -288,6 +332,9 @@ pub async fn resolve_returns(
                 }
                 _ => fetch_credit(ledger, *position).await?,
             };
+            if let Some(credit) = &receipt {
+                check_own_id(client, instruction, credit, started_at).await?;
+            }
             let result = match &receipt {
                 // The fetch may have brought the key change whose new key signed the credit.
                 Some(credit) => instruction.add_row(credit, &cluster.get_committee(), &mut builder),

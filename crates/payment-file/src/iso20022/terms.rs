@@ -39,6 +39,10 @@ pub fn find_creation_time(header: &Record) -> Option<Micros> {
     parse_time(text).or_else(|| parse_time(&format!("{text}+14:00")))
 }
 
+pub fn find_acceptance_time(record: &Record) -> Option<Micros> {
+    find_earliest_time(record, ACCEPTANCE_PATHS).ok()?
+}
+
 /// Returns the date that a valid copy of an invalid transaction would have, as far as that shows.
 pub fn find_stated_date([header, record]: [&Record; 2]) -> Option<PaymentDate> {
     let list_texts = |paths: &'static [&str]| {

@@ -6,8 +6,8 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    AccountId, BankId, ContentTag, Height, Outcome, PaymentStatus, PaymentTerms, Reference,
-    Rejection, hash_value,
+    AccountId, BankId, ContentTag, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms,
+    Reference, Rejection, hash_value,
 };
 
 use super::conflicts::{
@@ -123,6 +123,25 @@ impl Derivation {
         })
     }
 
+    /// Returns the result of the return of the credit at `credit` that has the claimed reference.
+    pub async fn find_claimed_result(
+        &self,
+        ledger: &impl Ledger,
+        credit: EntryPosition,
+        min_height: Height,
+    ) -> Result<Option<RowResult>, ClientError> {
+        let Claim::Reference(reference) = self.read_claim(ledger, min_height).await? else {
+            return Ok(None);
+        };
+        let status =
+            read_reference_status(ledger, &self.create_row(&reference, 1, None), min_height)
+                .await?;
+        let first = fetch_first_entry(ledger, status).await?.filter(|(entry, _)| {
+            entry.operation.get_return().is_some_and(|own| own.get_original_position() == credit)
+        });
+        Ok(first.map(|(entry, position)| RowResult::from_entry(&entry, position)))
+    }
+
     /// Returns whether the reference at `index` of [`Self::get_references`] is claimed for another bank's payment.
     pub async fn is_claimed_elsewhere(
         &self,
@@ -155,6 +174,19 @@ impl Derivation {
                 Err(Answer::Inconclusive(Rejection::ContentNotComparable))
             }
         }
+    }
+
+    /// Records that the copies use `reference`, unless this claim has a record.
+    pub async fn record_claim(
+        &self,
+        ledger: &impl Ledger,
+        reference: &Reference,
+    ) -> Result<(), Answer> {
+        submit_claim(ledger, self.create_claim(reference)).await.map(drop)
+    }
+
+    pub fn has_same_claim(&self, other: &Self) -> bool {
+        self.claim == other.claim
     }
 
     /// Finds a record that decides the return of `row`, and returns its reference and that result.

@@ -197,6 +197,7 @@ impl TerminalService {
             }
             ReadKind::Search { .. }
             | ReadKind::Credit { .. }
+            | ReadKind::EarlierCredit { .. }
             | ReadKind::Page { .. }
             | ReadKind::Feed { .. }
             | ReadKind::BlockProof { .. }
@@ -355,7 +356,17 @@ impl TerminalService {
                 inputs.require_current_state()?;
                 let (reference, certified_height) = (reference.clone(), inputs.certified_height);
                 let progress = Box::default();
-                Ok(ReadKind::Credit { access, payer_bank, reference, certified_height, progress })
+                match query.kind.find_later_credit() {
+                    Some(later) if later.height > certified_height => Err(Refusal::Undecided),
+                    Some(later) => Ok(ReadKind::EarlierCredit { access, later }),
+                    None => Ok(ReadKind::Credit {
+                        access,
+                        payer_bank,
+                        reference,
+                        certified_height,
+                        progress,
+                    }),
+                }
             }
             QueryKind::KeyDirectory => {
                 let directory = inputs.ledger.view_committed().get_key_directory();

@@ -76,6 +76,8 @@ fn get_expected_row(kind: &QueryKind) -> &'static str {
             "a-----a--a-"
         }
         QueryKind::PaymentStatuses { .. } => "PPP--aaa-a-",
+        // The fixture's payment is the first under its reference.
+        _ if kind.find_later_credit().is_some() => "-----------",
         QueryKind::Credit { .. } => "-----P-----",
         QueryKind::KeyChanges { .. } => "aaaa-aaaaa-",
         QueryKind::Currency
@@ -306,6 +308,7 @@ fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
         QueryKind::BlockProof { height: position.height },
         QueryKind::KeyDirectory,
         QueryKind::Credit { payer_bank: bank, reference },
+        QueryKind::create_earlier_credit(position),
         QueryKind::Participants,
         QueryKind::AgentDirectory,
         QueryKind::Resolutions { reservations: vec![position], max_wait_ms: 0 },
