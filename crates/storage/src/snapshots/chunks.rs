@@ -47,10 +47,14 @@ impl ChunkIndex {
         snapshots.find_map(|(&height, indexes)| Some((height, *indexes.get(digest)?)))
     }
 
+    fn find_digest(&self, height: Height, index: u32) -> Option<Digest> {
+        let mut chunks = self.snapshots.get(&height).into_iter().flatten();
+        chunks.find(|&(_, &(other, _))| other == index).map(|(&digest, _)| digest)
+    }
+
     /// Forgets a damaged chunk in every snapshot, since they may all link to one file.
     fn remove_chunk(&mut self, height: Height, index: u32) {
-        let mut chunks = self.snapshots.get(&height).into_iter().flatten();
-        if let Some((&digest, _)) = chunks.find(|&(_, &(other, _))| other == index) {
+        if let Some(digest) = self.find_digest(height, index) {
             self.snapshots.values_mut().for_each(|indexes| _ = indexes.remove(&digest));
         }
     }
@@ -189,13 +193,20 @@ impl ChunkStore {
         is_linked
     }
 
+    /// A peer may ask for a file that is being written. So a chunk is forgotten only if a read
+    /// fails that began after the chunk was indexed.
     pub fn read_chunk(&self, height: Height, index: u32) -> io::Result<Bytes> {
         let path = self.get_chunk_path(height, index);
-        let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
-        read_frame(&*file, self.get_chunk_marker(), 0, FrameKind::Chunk)
-            .map_err(convert_to_damage)
-            .with_path(&path)
-            .inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
+        let read_file = || -> io::Result<io::Result<Bytes>> {
+            let file = self.layout.file_system.open_file(&path, OpenMode::Read)?;
+            let result = read_frame(&*file, self.get_chunk_marker(), 0, FrameKind::Chunk);
+            Ok(result.map_err(convert_to_damage).with_path(&path))
+        };
+        let result = read_file()?;
+        if result.is_ok() || self.chunk_index.lock().find_digest(height, index).is_none() {
+            return result;
+        }
+        read_file()?.inspect_err(|_| self.chunk_index.lock().remove_chunk(height, index))
     }
 
     fn read_verified_prefix(&self, file: &dyn File) -> Option<Chunk> {

@@ -1,4 +1,4 @@
-//! A file system that suspends the creation of files in one directory.
+//! A file system that suspends the creation of files in one directory, or interrupts a read.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -12,11 +12,14 @@ pub struct BlockingDisk {
     directory_name: &'static str,
     gate: Mutex<()>,
     is_blocking: AtomicBool,
+    /// Runs once, between the next opening of a file and its first access.
+    pub after_opening: Mutex<Option<Box<dyn FnOnce() + Send>>>,
 }
 
 impl BlockingDisk {
     pub fn new(directory_name: &'static str) -> Arc<Self> {
-        Arc::new(Self { directory_name, gate: Mutex::default(), is_blocking: false.into() })
+        let (gate, is_blocking, after_opening) = Default::default();
+        Arc::new(Self { directory_name, gate, is_blocking, after_opening })
     }
 
     pub fn block_files(&self) -> MutexGuard<'_, ()> {
@@ -40,7 +43,10 @@ impl FileSystem for BlockingDisk {
             self.is_blocking.store(true, Relaxed);
             drop(self.gate.lock());
         }
-        OsFileSystem.open_file(path, mode)
+        let file = OsFileSystem.open_file(path, mode)?;
+        let callback = self.after_opening.lock().take();
+        callback.into_iter().for_each(|callback| callback());
+        Ok(file)
     }
 
     forward_methods! {

@@ -22,6 +22,7 @@ mod pruning;
 mod queries;
 mod scrub;
 mod segments;
+mod served_chunks;
 mod shares;
 mod simulated_disk;
 mod snapshots;
