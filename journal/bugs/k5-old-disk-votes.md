@@ -42,7 +42,10 @@ An incarnation that keeps the acks would be a further choice. It needs a new con
 **A witness that restarts** forgot the votes that it had received, since it logs only the batches that it acks. A model that tested known issues showed that on real processes:
 an old disk lacked its votes for a settled payment, and was `healthy` without a rejoin. A witness now writes the retained and the latest votes to the file `votes` when a member's vote
 has gone 100 to 200 ms without a later batch, and quotes them after its restart. Running lanes therefore cause no write. The cost is two syncs a write, at most once a second after a burst of four.
-A witness that loses power before that write still forgets. Closing this would need a sync of every vote before it is counted.
+
+A witness that loses power before that write now also quotes the votes in the certificates of its log: its locks, and under HotStuff-2 the parents' certificates. That needs no further write.
+It still forgets a vote that is in none of them, or whose epoch has ended. Syncing every vote before it is counted would close that, at one more sync on the path of each payment, and would not help while the witness is down.
+Once it has lost the vote, no fix is possible: every process is then in the state of a run in which the old disk crashed before it signed, and must sign in both.
 
 A rejoin at every start was rejected, because nobody could order it after a common power loss.
 
@@ -77,4 +80,4 @@ workload seeds). The test's bound had been raised to 1 s with this fix. The orig
 `new_votes_of_an_old_disk_do_not_replace_the_proof` and `new_batches_of_an_old_disk_do_not_replace_the_proof` fail without retention.
 On four real processes, a truncated disk whose witness first got its new batches from the others did not rejoin within 15 s. Now it does, and an intact one does not.
 `old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail. `lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted` was too, before the file of votes.
-`lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once` is expected to fail.
+`lost_vote_in_a_logged_certificate_causes_a_rejoin_after_its_only_witness_has_lost_power` covers the log, and `lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once` is expected to fail.

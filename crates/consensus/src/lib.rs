@@ -8,6 +8,7 @@ mod context;
 mod hotstuff2;
 mod interface;
 mod leaderless;
+mod logged_votes;
 mod message;
 mod pacemaker;
 mod pbft;
@@ -21,6 +22,7 @@ mod votes;
 mod zyzzyva;
 
 pub use interface::*;
+pub use logged_votes::list_logged_votes;
 pub use message::*;
 pub use stable::{compute_plan, decode_voted_proposal};
 

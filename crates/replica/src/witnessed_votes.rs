@@ -3,6 +3,8 @@
 //! The log has the batches that this replica acks, and a running lane seals ten a second. So a vote
 //! needs the file only if no batch follows it, as in an idle cluster or when its signer has failed.
 
+use std::collections::BTreeMap;
+
 use wulan_types::{
     MILLISECOND, Micros, NANOS_PER_SECOND, RateLimiter, ReplicaId, SECOND, Signed, Vote, decode,
     encode,
@@ -78,14 +80,30 @@ impl WitnessedVotes {
     }
 }
 
-/// Retains the votes of the stored `bytes` for the handshakes. Their signers verify them.
 pub(crate) fn restore_votes(context: &mut Context, bytes: &[u8]) {
+    retain_votes(context, decode::<Vec<_>>(bytes).unwrap_or_default(), MAX_RETAINED_STATEMENTS / 2);
+}
+
+/// Retains each member's last one of the `votes` that the log has, beside those of the file.
+pub(crate) fn restore_logged_votes(
+    context: &mut Context,
+    votes: impl Iterator<Item = Signed<Vote>>,
+) {
+    let latest = BTreeMap::from_iter(votes.map(|vote| (vote.signer, vote)));
+    retain_votes(context, latest.into_values(), MAX_RETAINED_STATEMENTS / 2 + 1);
+}
+
+/// Retains stored `votes` for the handshakes. Their signers verify them.
+fn retain_votes(
+    context: &mut Context,
+    votes: impl IntoIterator<Item = Signed<Vote>>,
+    max_count: usize,
+) {
     let member_count = context.get_committee().get_size() as ReplicaId;
-    let votes: Vec<Signed<Vote>> = decode(bytes).unwrap_or_default();
     for vote in votes.into_iter().filter(|vote| vote.signer < member_count) {
         let retained = &mut context.peers.get_peer_mut(vote.signer).retained_statements;
         // The rest stays free for what this process sees.
-        if retained.len() == MAX_RETAINED_STATEMENTS / 2 {
+        if retained.len() == max_count {
             retained.pop();
         }
         retained.push((None, Some(vote)));

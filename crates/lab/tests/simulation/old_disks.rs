@@ -330,6 +330,19 @@ fn lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted() {
     assert!(is_lost_vote_detected_after_restart(2), "replica 3 requested no rejoin");
 }
 
+/// Replica 1 is cut off, so each certificate that replica 2 logs has a vote of replica 3.
+#[test]
+fn lost_vote_in_a_logged_certificate_causes_a_rejoin_after_its_only_witness_has_lost_power() {
+    let mut plan = create_lost_vote_plan(7 * SECOND);
+    let partition = create_partition(&[3], &[2], Traffic::All);
+    add_disruption(&mut plan, SECOND / 2..920 * MILLISECOND, partition);
+    let partition = create_partition(&[1], &[0, 2, 3], Traffic::All);
+    add_disruption(&mut plan, 900 * MILLISECOND..2 * SECOND, partition);
+    let time = SECOND + 10 * MILLISECOND;
+    add_disruption(&mut plan, time..time + 1, DisruptionKind::PowerLoss { replicas: vec![2] });
+    assert!(run_with_late_request(&plan, true).is_some(), "replica 3 requested no rejoin");
+}
+
 /// K5. Replica 2 gets only the last votes before the rollback, and writes them after 100 to 200 ms.
 #[test]
 #[should_panic(expected = "the witness has forgotten the vote")]
@@ -366,6 +379,18 @@ fn two_old_disks_fork_the_ledger_unless_they_have_markers() {
         let violations = run_scripted_plan(&plan, |_| {}).summary.check.violations;
         assert!(violations[0].contains(expected), "{violations:?}");
     }
+}
+
+/// B1573. The newest copy proves the rollback of the others, and no quorum can order their rejoins.
+#[test]
+#[should_panic(expected = "stall")]
+fn cluster_continues_from_copies_of_different_times() {
+    let mut plan = create_plan(4, POLICY, 5 * SECOND);
+    add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Crash, &[0]));
+    for replica in 1..4 {
+        add_rollback(&mut plan, &[replica], SECOND..2 * SECOND, Micros::from(replica) * SECOND / 5);
+    }
+    assert_eq!(run_scripted_plan(&plan, |_| {}).summary.check.violations, [""; 0]);
 }
 
 #[test]

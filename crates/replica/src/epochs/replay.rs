@@ -1,11 +1,14 @@
 //! Restores the instances' records from the log.
 
-use wulan_consensus::{check_record, decode_voted_proposal};
+use std::collections::BTreeMap;
+
+use wulan_consensus::{check_record, decode_voted_proposal, list_logged_votes};
 use wulan_types::Epoch;
 
 use super::Epochs;
 use super::own_votes::OwnVotes;
 use crate::context::Context;
+use crate::witnessed_votes::restore_logged_votes;
 
 impl Epochs {
     pub fn restore_record(&mut self, epoch: Epoch, payload: Vec<u8>) {
@@ -37,10 +40,13 @@ impl Epochs {
         }
     }
 
-    /// Keeps what the replayed log says of the own votes, for answers that arrive later.
-    pub fn finish_replay(&mut self, context: &Context) {
+    /// Keeps what the replayed log says of the own votes, for answers that arrive later, and of
+    /// the peers' votes, for their handshakes.
+    pub fn finish_replay(&mut self, context: &mut Context) {
         let setups = (self.instances.iter())
             .map(|(&epoch, instance)| (epoch, instance.create_setup(context, 0)));
-        self.own_votes = OwnVotes::new(setups.collect());
+        let setups = BTreeMap::from_iter(setups);
+        restore_logged_votes(context, setups.values().flat_map(list_logged_votes));
+        self.own_votes = OwnVotes::new(setups);
     }
 }

@@ -150,7 +150,7 @@ impl<'a> Recovery<'a> {
         replica.context.now = now;
         replica.certifier.certified_at = now;
         replica.epochs.check_records(&mut replica.context);
-        replica.epochs.finish_replay(&replica.context);
+        replica.epochs.finish_replay(&mut replica.context);
         replica.membership.signed_position = replica.mempool.get_own_tip().position;
         if (is_damaged || self.is_damaged || self.is_snapshot_damaged)
             && replica.context.stop_reason.is_none()
