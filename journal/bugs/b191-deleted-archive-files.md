@@ -30,3 +30,9 @@ Without the two threads, 9 of these 11 tests failed, including all five that cam
 
 **In 0.6.0** a pass starts again after ten times its duration, which is between 10 s and an hour. That costs up to 1 MB/s of reads while the history is below 3.6 GB.
 `test_default_scrub_soon_finds_damage_in_a_small_history_and_its_states` shows it. In a large history, damage still stays unknown until it is read.
+
+An archive still spread even a small history over its 30 days. It now also reads a directory for 1% of the time, in passes at least a minute apart (`default_scrub_soon_finds_damage_in_a_small_directory`). A bucket keeps its period, since its reads cost money.
+
+**What cannot be fixed.** A medium changes bytes without notice, so until they are read, a damaged disk and an intact one have given the process the same answers. It must report the same margin for both, and a pass takes the
+history's size over the rate that payments leave free. Comparing modification times would show only writes through the file system. So the margin holds as of `scrub_age_s`.
+`damage_is_known_before_the_scrub_reads_it` is expected to fail.

@@ -190,9 +190,10 @@ impl Archiver {
             state.unrefuted_heights.insert(heights);
         }
         match lacks_payloads {
-            true => state.segments_without_payloads.insert(segment),
-            false => state.segments_without_payloads.remove(&segment),
-        };
+            true => state.inventory.heights_without_payloads.insert(segment.get_heights()),
+            false if is_lost => {}
+            false => state.inventory.heights_without_payloads.remove(segment.get_heights()),
+        }
         match unreadable_files.is_empty() {
             true => _ = state.unreadable_since.remove(&segment),
             false => _ = state.unreadable_since.entry(segment).or_insert_with(Instant::now),

@@ -20,12 +20,12 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-use wulan_types::{KeyHistory, ReplicaId};
+use wulan_types::{KeyHistory, ReplicaId, SECOND};
 
 use self::repair::RepairSchedule;
 use self::scrub::ScrubSchedule;
 use self::segments::HeightLocks;
-use self::state::{MAX_CONFIRMATION_AGE, State, Task};
+use self::state::{MAX_CONFIRMATION_AGE, State, Task, create_set};
 use crate::assembly::Assembler;
 use crate::remote::{Server, Service};
 use crate::store::Inventory;
@@ -236,18 +236,28 @@ impl Archiver {
     /// Returns the key history, with the changes of `other` added.
     fn merge_key_history(&self, other: &KeyHistory) -> Result<KeyHistory> {
         let mut history = self.key_history.lock();
+        let known_count = history.get_changes().len();
         history.add_changes(other.get_changes())?;
-        self.state.lock().last_change_height = get_last_change_height(&history);
+        let mut state = self.state.lock();
+        state.last_change_height = get_last_change_height(&history);
+        if let Some(change) = history.get_changes().get(known_count) {
+            state.revoke_fetched_proofs(change.certificate.header.ledger_time / SECOND);
+        }
         Ok(history.clone())
     }
 
-    /// Adds the changes that only archived or fetched blocks have shown. The earlier blocks were
-    /// accepted on keys that these have retired, so they are proven again.
+    /// Adds the changes that only archived or fetched blocks have shown. An earlier process may have
+    /// fetched blocks on keys that these had retired, so all are checked again. Below a gap, where
+    /// nothing proves or refutes them, they stay valid.
     fn adopt_archived_changes(&self, other: &KeyHistory) -> Result<KeyHistory> {
         let known_count = self.key_history.lock().get_change_count();
         let history = self.merge_key_history(other)?;
         if history.get_change_count() > known_count {
-            self.state.lock().inventory.proven_heights.remove(0..=get_last_change_height(&history));
+            let (inventory, heights) =
+                (&mut self.state.lock().inventory, 0..=get_last_change_height(&history));
+            let earlier = &inventory.proven_heights & &create_set(heights.clone());
+            inventory.inherited_heights.extend(earlier);
+            inventory.proven_heights.remove(heights);
             self.member.store_key_history(&history);
         }
         Ok(history)

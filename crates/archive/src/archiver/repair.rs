@@ -151,7 +151,10 @@ impl Archiver {
         let runs = heights.iter().map(|run| self.archive_heights(&mut assembler, run.clone()));
         let mut results = Vec::from_iter(runs);
         let mut suspects = self.store.known_segments.lock().list_suspects();
-        suspects.extend(&self.state.lock().segments_without_payloads);
+        let without_payloads = &self.state.lock().list_heights_without_payloads() & heights;
+        for run in without_payloads {
+            suspects.extend(self.store.list_segments(&run)?.into_iter().map(|own| own.segment));
+        }
         suspects.retain(|segment| heights.overlaps(&segment.get_heights()));
         for segment in suspects {
             self.confirm_identity()?;
@@ -180,6 +183,8 @@ impl Archiver {
 
     /// Also asks the peers for later segments, which an old or empty data directory does not name.
     fn check_all_heights(&self, depth: CheckDepth) -> Result<usize> {
+        // A replaced inventory would otherwise void the check while it runs.
+        _ = self.watch_location();
         self.find_losses(depth)?;
         let local = self.member.open_history().unwrap_or_default();
         self.state.lock().record_local_history(&local);
@@ -212,11 +217,24 @@ impl Archiver {
         let (depth, number) = (state.requested_check.take()?, state.check_count);
         drop(state);
         let result = self.check_all_heights(depth);
-        self.state.lock().counters.last_check = Some(CheckResult {
-            number,
-            answered_peer_count: *result.as_ref().unwrap_or(&0) as u32,
-            error: result.as_ref().err().map(|error| format!("{error:#}")),
-        });
+        let error = match &result {
+            Ok(count) if depth == CheckDepth::Contents => self.describe_missing_payloads(*count),
+            Ok(_) => None,
+            Err(error) => Some(format!("{error:#}")),
+        };
+        let answered_peer_count = *result.as_ref().unwrap_or(&0) as u32;
+        self.state.lock().counters.last_check =
+            Some(CheckResult { number, answered_peer_count, error });
         Some(result.map(drop))
+    }
+
+    /// An earlier release may have deleted all copies, but only the answers of all peers show that.
+    fn describe_missing_payloads(&self, answered_count: usize) -> Option<String> {
+        let peer_count = self.key_history.lock().get_committee().get_size() - 1;
+        let heights = self.state.lock().list_heights_without_payloads();
+        let (first_height, last_height) = (heights.first()?.start(), heights.last()?.end());
+        (answered_count < peer_count).then(|| format!(
+            "blocks between {first_height} and {last_height} lack the remittances of `partial` batches, and only {answered_count} of {peer_count} other members' archives answered"
+        ))
     }
 }

@@ -16,19 +16,25 @@ use crate::{CheckDepth, HeightSet, Heights, SegmentCatalog};
 /// One step lists the files of this many heights.
 const LISTED_HEIGHT_COUNT: u64 = 100_000;
 const LISTING_INTERVAL: Duration = Duration::from_secs(2);
+/// A directory is also read ahead of the period, for this fraction of the time and in passes that
+/// are this far apart. So damage in a small archive is soon known. Reads of a bucket cost money.
+const EARLY_TIME_DIVISOR: u32 = 100;
+const MIN_EARLY_PASS_INTERVAL_S: u64 = 60;
 const ASSEMBLER_LIFETIME: Duration = Duration::from_secs(60);
 
 pub(super) struct ScrubSchedule {
     /// The periodic listing descends, and continues at this height.
     next_listed_height: Height,
     listed_at: Instant,
+    next_early_read_at: Instant,
     /// With the time of its creation.
     assembler: Option<(Instant, Assembler)>,
 }
 
 impl ScrubSchedule {
     pub fn new() -> Self {
-        Self { next_listed_height: 0, listed_at: Instant::now(), assembler: None }
+        let now = Instant::now();
+        Self { next_listed_height: 0, listed_at: now, next_early_read_at: now, assembler: None }
     }
 
     /// Follows the data directory, and keeps the proofs, which may have taken many reads.
@@ -57,9 +63,15 @@ impl ScrubSchedule {
             self.next_listed_height = archiver.list_files_up_to(height.unwrap_or(last_height))?;
             self.listed_at = Instant::now();
         }
+        let started_at = Instant::now();
+        let reads_early =
+            started_at >= self.next_early_read_at && archiver.config.get_directory().is_some();
         let assembler = self.get_assembler(archiver)?;
         let has_worked = archiver.prove_next_segment(assembler)?
-            || archiver.scrub_due_segment(assembler, get_unix_time_s())?;
+            || archiver.scrub_due_segment(assembler, get_unix_time_s(), reads_early)?;
+        if has_worked {
+            self.next_early_read_at = started_at + started_at.elapsed() * EARLY_TIME_DIVISOR;
+        }
         Ok(if has_worked { Duration::ZERO } else { POLL_INTERVAL })
     }
 }
@@ -178,11 +190,12 @@ impl Archiver {
         Ok(Some(found.last_height))
     }
 
-    /// Spreads a pass evenly over the period. Returns whether it has verified a segment.
+    /// Spreads a pass evenly over the period, unless it `reads_early`. Returns whether it has verified a segment.
     pub(super) fn scrub_due_segment(
         &self,
         assembler: &mut Assembler,
         unix_time_s: u64,
+        reads_early: bool,
     ) -> Result<bool> {
         let mut state = self.state.lock();
         let inventory = &mut state.inventory;
@@ -194,7 +207,8 @@ impl Archiver {
         let due_height = (inventory.get_last_height() as f64 * due_fraction) as Height;
         let scrubbed_height = inventory.scrubbed_height;
         drop(state);
-        if scrubbed_height >= due_height && due_fraction < 1.0 {
+        let is_early = reads_early && unix_time_s - started_at >= MIN_EARLY_PASS_INTERVAL_S;
+        if scrubbed_height >= due_height && due_fraction < 1.0 && !is_early {
             return Ok(false);
         }
         let last_height = self.scrub_segment_after(assembler, scrubbed_height)?;

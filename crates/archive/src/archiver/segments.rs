@@ -8,10 +8,10 @@ use parking_lot::{Condvar, Mutex};
 use wulan_storage::history::{Segment, SegmentFile};
 use wulan_types::Height;
 
-use super::Archiver;
 use super::inspection::Inspection;
 use super::watched_source::WatchedSource;
 use super::writes::WritePlan;
+use super::{Archiver, get_unix_time_s};
 use crate::assembly::{AssembledSegment, Assembler};
 use crate::remote::Service;
 use crate::store::{Completeness, MAX_SEGMENT_BLOCKS, SEGMENT_FILES};
@@ -60,11 +60,12 @@ impl Archiver {
         let Inspection { completeness, damaged_files, unreadable_files } =
             self.inspect_segment(assembler, segment)?;
         self.update_assembler(assembler)?;
-        let lacks_payloads = self.state.lock().segments_without_payloads.contains(&segment);
+        let heights = segment.get_heights();
+        let lacks_payloads =
+            self.state.lock().inventory.heights_without_payloads.overlaps(&heights);
         if completeness == Some(Completeness::Remittances) && !lacks_payloads {
             return Ok(());
         }
-        let heights = segment.get_heights();
         let create_error =
             |files| format!("cannot read the files {files:?} of heights {heights:?}");
         let is_overdue =
@@ -155,6 +156,9 @@ impl Archiver {
         }
         if !assembler.awaits_sealing(&assembled) {
             assembler.attempted_segments.insert(segment);
+            if !assembler.peers.is_empty() {
+                self.state.lock().fetched_at.insert(segment.get_heights(), get_unix_time_s());
+            }
             let plan = WritePlan { absent_files: SEGMENT_FILES.into(), ..WritePlan::default() };
             self.write_files(assembler, assembled, &plan)?;
         }

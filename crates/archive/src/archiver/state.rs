@@ -1,6 +1,6 @@
 //! What the archiver's threads know, and the status that follows from it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use rangemap::RangeInclusiveMap;
@@ -15,6 +15,8 @@ use crate::{ArchiveStatus, CheckDepth, HeightSet, Heights, LocalHistory};
 pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
 /// A listing may have omitted a segment, so its heights count as unavailable for this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(300);
+/// Between the own clock and ledger time.
+const MAX_SKEW_S: u64 = 60;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {
@@ -43,8 +45,6 @@ pub(super) struct State {
     pub start_height: Height,
     /// The data directory's, or 0 until that has been readable.
     pub watermark: Height,
-    /// Those with a `partial` batch whose full form no source has supplied.
-    pub segments_without_payloads: BTreeSet<Segment>,
     /// Inherited heights that no block proves or refutes. They count as proven only once all
     /// segments are checked, since a forgery above them would discredit them.
     pub unrefuted_heights: HeightSet,
@@ -54,6 +54,8 @@ pub(super) struct State {
     pub dispute_count: u64,
     /// Counts the inventories that this process has read, and not written.
     pub adopted_inventory_count: u64,
+    /// When this process took each height from a peer, in seconds since the Unix epoch.
+    pub fetched_at: RangeInclusiveMap<Height, u64>,
     /// When each height that the inventory had was found to be lost.
     lost_at: RangeInclusiveMap<Height, Instant>,
     pub unreadable_since: BTreeMap<Segment, Instant>,
@@ -156,6 +158,16 @@ impl State {
         self.inventory.proven_heights.insert(heights);
     }
 
+    /// Discards the proofs of what was fetched after a key change at `unix_time_s`, without knowing it.
+    pub fn revoke_fetched_proofs(&mut self, unix_time_s: u64) {
+        let late = self.fetched_at.iter().filter(|(_, time)| *time + MAX_SKEW_S >= unix_time_s);
+        let late = HeightSet::from_iter(late.map(|(run, _)| run.clone()));
+        for run in &late & &create_set(1..=self.last_change_height) {
+            self.inventory.inherited_heights.remove(run.clone());
+            self.inventory.proven_heights.remove(run);
+        }
+    }
+
     /// A forgery may span several segments, so the inherited heights just below it need a proof too.
     pub fn record_forgery(&mut self, heights: Heights) {
         let run = self.inventory.inherited_heights.get(heights.start()).unwrap_or(&heights);
@@ -231,12 +243,16 @@ impl State {
         subtract_heights(self.inventory.select_heights(|_| true), &self.inventory.proven_heights)
     }
 
+    pub fn list_heights_without_payloads(&self) -> HeightSet {
+        &self.inventory.heights_without_payloads & &self.inventory.select_heights(|_| true)
+    }
+
     /// Lists the heights of which a peer may have more, and which are not reported: those below
     /// `start_height`, and those without the payloads of a `partial` batch.
     pub fn list_optional_heights(&self) -> HeightSet {
         let heights = create_set(1..=self.last_height.min(self.start_height - 1));
         let mut heights = subtract_heights(heights, &self.inventory.select_heights(|_| true));
-        heights.extend(self.segments_without_payloads.iter().map(Segment::get_heights));
+        heights.extend(self.list_heights_without_payloads());
         heights
     }
 

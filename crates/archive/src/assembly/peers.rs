@@ -98,6 +98,10 @@ impl Peers {
         Self { peers: catalogs.into_iter().map(create_peer).collect(), timeout }
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
+    }
+
     pub fn count_usable_peers(&self) -> usize {
         self.peers.iter().filter(|peer| peer.is_usable()).count()
     }

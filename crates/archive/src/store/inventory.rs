@@ -40,6 +40,9 @@ pub(crate) struct Inventory {
     /// The segments up to this height await the comparison with the later ones. `None` means all.
     #[serde(default)]
     pub uncompared_height: Option<Height>,
+    /// Those of the segments with a `partial` batch whose full form no source has supplied.
+    #[serde(default)]
+    pub heights_without_payloads: HeightSet,
     /// The running scrub has verified the segments up to this height.
     pub scrubbed_height: Height,
     /// In seconds since the Unix epoch.

@@ -92,3 +92,15 @@ fn damaged_chunk_is_reported_until_a_snapshot_has_replaced_it() {
     wait_until(|| get_health(&harness.store).scrub_pass_count > pass_count + 1);
     assert!(harness.store.list_gaps().is_checked);
 }
+
+/// B191. Nothing but a read shows this damage, and the pass is still below its segment.
+#[test]
+#[should_panic(expected = "the damage is unknown")]
+fn damage_is_known_before_the_scrub_reads_it() {
+    let mut stepped = SteppedStorage::create_sealed(&Chain::new(25_000), 400);
+    let path = stepped.get_segment_path(7, wulan_storage::history::SegmentFile::Share);
+    crate::harness::flip_byte(&path, 10_000);
+    stepped.run_for(SECOND);
+    assert_eq!(get_health(&stepped.store).scrub_pass_count, 0);
+    assert!(get_health(&stepped.store).damaged_height_count > 0, "the damage is unknown");
+}

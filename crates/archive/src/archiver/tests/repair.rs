@@ -58,7 +58,7 @@ fn scrub_is_spread_over_its_period_and_continues_after_a_restart() {
     let count_steps = |archive: &TestArchive, time_s| {
         let assembler = &mut archive.archiver.create_local_assembler().unwrap();
         (0..10)
-            .take_while(|_| archive.archiver.scrub_due_segment(assembler, time_s).unwrap())
+            .take_while(|_| archive.archiver.scrub_due_segment(assembler, time_s, false).unwrap())
             .count()
     };
     assert_eq!([0, period_s / 2].map(|time_s| count_steps(&archive, time_s)), [0, 2]);
@@ -131,4 +131,17 @@ fn replaced_file_supplies_what_its_successor_lacks() {
     }
     archive.run_check(CheckDepth::Contents);
     archive.assert_complete();
+}
+
+#[test]
+fn default_scrub_soon_finds_damage_in_a_small_directory() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    flip_byte(&archive.get_path(7..=9, SegmentFile::Share), 0);
+    let minute_ago = crate::archiver::get_unix_time_s() - 60;
+    archive.archiver.state.lock().inventory.scrub_started_at = Some(minute_ago);
+    for _ in 0..10 {
+        // A new schedule owes no idle time.
+        crate::archiver::ScrubSchedule::new().run_step(&archive.archiver).unwrap();
+    }
+    assert_eq!(archive.get_status().missing_heights, [7..=9]);
 }

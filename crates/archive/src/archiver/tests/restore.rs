@@ -164,12 +164,15 @@ fn partial_batch_is_attested_only_in_its_full_form() {
     chain.append_block((0..7).map(|member| batch.create_share(member).unwrap()).collect());
     let holder = chain.create_full_archive(2);
     for is_pruned in [false, true] {
-        let archive = chain.create_empty_archive(6);
+        let mut archive = chain.create_empty_archive(6);
         archive.archiver.upload_segments().unwrap();
         assert_eq!(archive.get_status().archived_heights, [ALL_HEIGHTS]);
         if is_pruned {
             archive.prune_data_directory();
             assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=10]);
+            let error = archive.run_check(CheckDepth::Contents).last_check.unwrap().error;
+            assert!(error.unwrap().contains("only 0 of 6"));
+            archive.restart_process();
         }
         archive.add_peer(&holder);
         assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=10]);
@@ -206,5 +209,14 @@ fn restore_completes_a_latest_segment_that_one_peer_has_uploaded_first() {
         trigger_path: archive.get_path(7..=9, SegmentFile::Blocks),
     }));
     archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
+}
+
+#[test]
+fn check_begins_with_an_inventory_that_was_lost_while_the_process_ran() {
+    let archive = Chain::new(4).create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
+    std::fs::write(archive.get_directory().join("inventory.json"), "").unwrap();
+    archive.run_check(CheckDepth::Contents);
     archive.assert_complete();
 }

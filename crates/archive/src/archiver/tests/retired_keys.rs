@@ -422,3 +422,22 @@ fn inherited_segment_without_a_child_is_repaired_after_the_loss_of_its_files_or_
         assert!(archive.list_real_heights(&chain).into_iter().eq(1..=6));
     }
 }
+
+#[test]
+fn change_that_only_a_restore_shows_revokes_only_the_proofs_of_fetched_blocks_below_a_gap() {
+    let chain = Chain::new(4);
+    let [uploaded] = create_peers_with_gap(&chain, [PAYEE]);
+    let (fetched, liar) = (chain.create_pruned_member(PAYEE), create_deceived_peer(&chain, PAYER));
+    let peer = create_deceived_peer(&chain, 2);
+    [&liar, &peer].into_iter().for_each(|own| fetched.add_peer(own));
+    for (archive, expected) in [(uploaded, vec![1..=3, 7..=9]), (fetched, vec![7..=9])] {
+        archive.run_check(CheckDepth::Names);
+        assert!(archive.archiver.state.lock().inventory.proven_heights.contains(&3));
+        archive.member.peers.lock().clear();
+        archive.archiver.adopt_archived_changes(&chain.retire_signers()).unwrap();
+        let state = archive.archiver.state.lock();
+        assert!(state.list_anchored_heights().is_empty());
+        drop(state);
+        assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, expected);
+    }
+}
