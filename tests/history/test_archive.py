@@ -122,8 +122,10 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         cluster.start_archives([1])
         cluster.wait_until("rows arrive", lambda: not restore_and_find_gap())
         assert cluster.expect_exit(5, 0, "archive", "restore")["heights_without_share"]
-        missing_count = cluster.expect_exit(5, 0, "audit")["missing_own_request_count"]
-        assert len(sharded) <= missing_count <= len(sharded) + len(repeated)
+        files = b"".join(map(Path.read_bytes, cluster.get_home(0).glob("archive/segments/*/*.*")))
+        absent = {name for name in cluster.payments[0] if ciphertexts[name] not in files}
+        assert sharded <= absent <= sharded | repeated
+        assert cluster.expect_exit(5, 0, "audit")["missing_own_request_count"] == len(absent)
         cluster.start_archives([0, 3])
         cluster.wait_for_archive(height, 0)
         cluster.start_archives([2])

@@ -79,3 +79,25 @@ def test_following_audit_outlasts_an_outage_of_the_archive(tmp_path):
                 assert any(result["status"] == "passed" for result in results)
             finally:
                 audit.kill()
+
+
+def test_archived_segment_may_be_deleted_only_after_an_audit_that_saw_it_pruned(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        early, late = (("audit", "--state", tmp_path / name) for name in ("early", "late"))
+        cluster.start_replicas(cluster.members)
+        height = cluster.pay_transfers(2, 3, 1, 1_000)
+        cluster.wait_for_sealing(height, 0)
+        cluster.expect_exit(0, 0, "archive", "init")
+        for arguments in (early, late):
+            assert cluster.expect_exit(0, 0, *arguments)["last_height"] >= height
+        cluster.start_archives(cluster.members)
+        cluster.start_pruning()
+        cluster.wait_for_pruning(height)
+        cluster.set_retention("--forever")
+        cluster.wait_for_archive(cluster.get_status(0)["certified_height"], 0)
+        cluster.expect_exit(0, 0, *late)
+        cluster.stop_archives([0], signal.SIGTERM)
+        for path in cluster.list_segment_files(0, "archive", 1).values():
+            path.unlink()
+        cluster.expect_exit(0, 0, *late)
+        assert "block 1 is pruned" in cluster.expect_exit(5, 0, *early)["message"]

@@ -32,8 +32,9 @@ struct Member {
     rebuilding_since: Option<Micros>,
     /// The highest certified block at that loss.
     lost_height: Height,
-    /// The last block that only archives had at that loss, or zero if the member had never attested.
+    /// The last block that only archives had at that loss.
     lost_archived_height: Height,
+    had_attested: bool,
     /// Since when its store or archive has known of a missing block, while the replica ran.
     incomplete_since: Option<Micros>,
     /// The final audit has found the required forms up to this height.
@@ -76,12 +77,11 @@ impl HistoryCheck {
 
     pub fn record_disk_loss(&mut self, now: Micros, index: MachineIndex) {
         let (rebuilding_since, lost_height) = (Some(now), self.certified_height);
-        // `check_margins` covers a first attestation that follows the loss.
-        let has_attested = self.attesting_members.contains(index as ReplicaId);
         self.members[index] = Member {
             rebuilding_since,
             lost_height,
-            lost_archived_height: if has_attested { self.archived_height } else { 0 },
+            lost_archived_height: self.archived_height,
+            had_attested: self.attesting_members.contains(index as ReplicaId),
             ..Member::default()
         };
         self.checked_height = 0;
@@ -240,7 +240,10 @@ impl HistoryCheck {
             }
             member.rebuilding_since = None;
             let lost_archived_height = member.lost_archived_height;
-            let archive_gap = self.find_archive_gap(machine);
+            // A replica cannot know of a first attestation that only the others have executed.
+            let knows_attestation =
+                member.had_attested || status.members[index].archived_height > 0;
+            let archive_gap = self.find_archive_gap(machine).filter(|_| knows_attestation);
             require!(
                 archive_gap.is_none_or(|height| height > lost_archived_height),
                 "false margin: replica {index} reports itself as healthy, but its archive lacks block {archive_gap:?}"
