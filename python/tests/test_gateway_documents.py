@@ -12,7 +12,10 @@ from local_cluster import run_cluster
 
 NAMESPACE = "urn:iso:std:iso:20022:tech:xsd:"
 SENDER, RECEIVER, OTHER_BANK = 2, 1, 0
-MUTATION_COUNT = 300
+MUTATION_COUNT, RESTRUCTURE_COUNT = 300, 1_000
+KINDS = ["payment", "bank payment", "return", "recall", "answer"]
+AGENT_NAMES = ["InstgAgt", "DbtrAgt", "CdtrAgt", "Dbtr", "Assgnr"]
+AMOUNT_NAMES = ["IntrBkSttlmAmt", "OrgnlIntrBkSttlmAmt", "RtrdIntrBkSttlmAmt"]
 AMOUNT = '<{0} Ccy="EUR">0.01</{0}>'
 HEADER = "<GrpHdr><MsgId>M</MsgId><NbOfTxs>1</NbOfTxs></GrpHdr>"
 # The bound on a gateway's delay, while the cluster answers.
@@ -133,9 +136,7 @@ def send_documents(network, kind, documents):
     return ["{}:{}".format(*own.receipt.position) for own in client.submit_requests(requests)]
 
 
-@pytest.mark.parametrize(
-    ("seed", "kind"), list(enumerate(["payment", "bank payment", "return", "recall", "answer"], 1))
-)
+@pytest.mark.parametrize(("seed", "kind"), list(enumerate(KINDS, 1)))
 def test_a_mutated_message_has_the_values_of_the_ledger_or_is_substituted(network, seed, kind):
     generator = random.Random(seed)
     uetrs = [create_uetr(1_000 * seed + number) for number in range(MUTATION_COUNT)]
@@ -150,6 +151,83 @@ def test_a_mutated_message_has_the_values_of_the_ledger_or_is_substituted(networ
         if uetr and event.get("content") == "message":
             expected = read_values(ElementTree.fromstring(format_document(kind, uetr)), kind)
             assert read_values(event[0], kind) == expected, documents[uetr]
+
+
+def restructure_document(text, generator):
+    """Apply up to three changes: delete, move, nest or add an element, or change a currency."""
+    document = ElementTree.fromstring(text.replace(" xmlns=", " namespace="))
+    false_elements = [
+        *(format_agent(name, bank) for name in AGENT_NAMES for bank in (SENDER, OTHER_BANK)),
+        *(f"<{name}><X>.</X></{name}>" for name in AGENT_NAMES),
+        *(AMOUNT.format(name).replace("0.01", "9") for name in AMOUNT_NAMES),
+        *(f"<{name}>{create_uetr(0)}</{name}>" for name in ("UETR", "OrgnlUETR", "RtrId")),
+    ]
+    for _ in range(generator.randint(1, 3)):
+        parents = [own for own in document[0].iter() if len(own)]
+        parent, target = generator.choice(parents), generator.choice(parents)
+        element = generator.choice(parent)
+        match generator.choice(["delete", "move", "nest", "add", "add", "add nested", "currency"]):
+            case "delete" if parent is not document[0]:
+                parent.remove(element)
+            case "move" if target not in element.iter():
+                parent.remove(element)
+                target.insert(generator.randint(0, len(target)), element)
+            case "nest" if parent is not document[0]:
+                parent.remove(element)
+                ElementTree.SubElement(parent, "SplmtryData").append(element)
+            case "currency":
+                generator.choice(document.findall(".//*[@Ccy]") or [element]).set("Ccy", "USD")
+            case change:
+                added = generator.choice(false_elements)
+                added = f"<SplmtryData>{added}</SplmtryData>" if change == "add nested" else added
+                target.insert(generator.randint(0, len(target)), ElementTree.fromstring(added))
+    return ElementTree.tostring(document, "unicode").replace(" namespace=", " xmlns=")
+
+
+def check_event(event, kind):
+    """Compare the first element of each name with the attributes that the ledger has verified."""
+
+    def read_value(name):
+        element = event.find(f".//{{*}}{name}")
+        return None if element is None else ("".join(element.itertext()), element.get("Ccy"))
+
+    def has_bic(name, bank):
+        return BICS[bank] in (read_value(name) or [""])[0]
+
+    amount = (event.get("amount"), event.get("currency"))
+    if "payment" in kind:
+        assert read_value("IntrBkSttlmAmt") == amount
+        assert read_value("UETR")[0] == event.get("reference")
+    elif kind == "return":
+        assert read_value("RtrdIntrBkSttlmAmt") == amount
+        assert read_value("RtrId")[0] == event.get("reference")
+        assert read_value("OrgnlUETR")[0] == event.get("original-reference")
+        # Each return is of its whole credit.
+        assert {read_value("OrgnlIntrBkSttlmAmt"), read_value("IntrBkSttlmAmt")} <= {amount, None}
+    names = ["InstgAgt", "CdtrAgt" if kind in ("return", "answer") else "DbtrAgt"]
+    names += ["Assgnr"] * (kind in ("recall", "answer"))
+    names += ["Dbtr"] * (kind == "bank payment" and not has_bic("DbtrAgt", SENDER))
+    assert event.get("from") == f"{SENDER}-5"
+    assert not any(has_bic(name, bank) for name in names for bank in (RECEIVER, OTHER_BANK))
+
+
+@pytest.mark.parametrize(("seed", "kind"), list(enumerate(KINDS, 11)))
+def test_a_restructured_message_has_the_values_of_the_ledger_or_is_substituted(network, seed, kind):
+    generator, contents = random.Random(seed), set()
+    uetrs = [create_uetr(1_000 * seed + number) for number in range(RESTRUCTURE_COUNT)]
+    documents = {own: restructure_document(format_document(kind, own), generator) for own in uetrs}
+    pending = dict(zip(send_documents(network, kind, documents), documents.values(), strict=True))
+    events = Hub(network.gateway_urls[RECEIVER]).stream_events()
+    while pending:
+        event = next(events)
+        if document := pending.pop(event.get("position"), None):
+            contents.add(event.get("content"))
+            try:
+                if event.get("content") == "message":
+                    check_event(event, kind)
+            except AssertionError as error:
+                raise AssertionError(document) from error
+    assert contents == {"message", "substitute"}
 
 
 def read_content(network, kind, uetr, edits):
@@ -196,6 +274,7 @@ def format_chain(payer, payee):
         (7, "recall", {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}),
         (8, "return", {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}),
         (9, "bank payment", format_debtor_edits(format_agent("DbtrAgt", SENDER))),
+        (10, "bank payment", {"</Cdtr>": "</Cdtr>" + UNDERLYING}),
     ],
 )
 def test_a_valid_message_is_passed_on(network, number, kind, edits):

@@ -4,9 +4,8 @@ import http.client
 import json
 
 import pytest
-from hub import Hub, read_final_statuses, run_hub_cluster
-from iso_messages import format_pacs_008
-from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
+from hub import Hub, run_hub_cluster
+from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster
 from test_http_api import Api
 
 INSTANT_LIFETIME_S = 5
@@ -27,20 +26,6 @@ def network(tmp_path_factory):
 @pytest.fixture(scope="module")
 def hubs(network):
     return [Hub(url) for url in network.gateway_urls]
-
-
-@mark_known_issue("B1007", "the changed transaction is a repeat")
-def test_a_changed_attribute_is_a_conflict(hubs):
-    def deliver_payment(beneficiary):
-        split = f'<Split xmlns="urn:example:split" beneficiary="{beneficiary}"/>'
-        data = f"<SplmtryData><Envlp>{split}</Envlp></SplmtryData></CdtTrfTxInf>"
-        message = format_pacs_008((2, "1")).replace("</CdtTrfTxInf>", data)
-        return read_final_statuses(hubs[0], message)
-
-    assert deliver_payment("Alice") == ["ACSC"]
-    statuses = deliver_payment("Bob")
-    assert statuses != ["ACSC"], "the changed transaction is a repeat"
-    assert statuses == ["RJCT AM05"]
 
 
 @mark_known_issue("B869", "the plaintext payment has settled", is_strict=False)

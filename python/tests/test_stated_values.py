@@ -6,7 +6,7 @@ import shutil
 
 import pytest
 from hub import Hub, format_followup, prune_history, read_final_statuses, run_hub_cluster
-from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
+from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent, read_fields
 from local_cluster import wait_until
 from test_originals import (
     ACCEPTANCE,
@@ -193,6 +193,34 @@ def test_a_recall_answer_with_another_status_is_no_repeat(hubs):
     assert hubs[1].read_statuses(message) == ["PDNG AM05"]
 
 
+def add_supplement(message, attributes, parent="CdtTrfTxInf"):
+    split = f'<Split xmlns="urn:example:split" {attributes}/>'
+    return message.replace(
+        f"</{parent}>", f"<SplmtryData><Envlp>{split}</Envlp></SplmtryData></{parent}>"
+    )
+
+
+def test_a_changed_attribute_is_a_conflict(network, hubs, tmp_path):
+    hint = 'xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance" xsi:schemaLocation="a b"'
+    for index, (attributes, expected) in enumerate(
+        [
+            ('beneficiary="Alice" share="1"', "ACSC"),
+            (f'share="1" beneficiary=" Alice" {hint}', "ACSC"),
+            ('beneficiary="Bob" share="1"', "RJCT AM05"),
+        ]
+    ):
+        (path := tmp_path / f"{index}.xml").write_text(
+            add_supplement(format_payment(160), attributes)
+        )
+        assert read_final_statuses(hubs[0], path.read_text()) == [expected]
+        network.run_command("transfer", "--file", path, exit_code=0 if expected == "ACSC" else 3)
+        [fields] = read_fields(f"{path}.pacs.002.xml", "TxInfAndSts", "TxSts", "Cd")
+        assert " ".join(filter(None, fields)) == expected
+    for name, expected in [("Alice", "ACTC"), ("Bob", "PDNG AM05")]:
+        recall = add_supplement(format_followup(RECALL, 160), f'beneficiary="{name}"', "TxInf")
+        assert read_final_statuses(hubs[0], recall) == [expected]
+
+
 def test_a_credit_of_a_bank_without_a_replica_makes_an_enquiry_ambiguous(
     network, hubs, tmp_path_factory
 ):
@@ -214,6 +242,7 @@ def test_a_credit_of_a_bank_without_a_replica_makes_an_enquiry_ambiguous(
 def test_a_pruned_payment_gives_no_status_that_its_record_does_not_show(network, hubs, tmp_path):
     """It prunes the history of this module's cluster, so it is the last test."""
     position = settle_payment(hubs, 150)
+    assert hubs[0].read_statuses(add_supplement(format_payment(152), 'share="1"')) == ["ACSC"]
     excess = format_return(format_ids(number=150), "99", "R150")
     assert hubs[1].read_statuses(format_returns(excess)) == ["RJCT AM09"]
     answer = format_about(RECALL_ANSWER, format_ids(position=position), format_parties(0, 1))
@@ -237,4 +266,5 @@ def test_a_pruned_payment_gives_no_status_that_its_record_does_not_show(network,
     ]:
         assert read_status(ids).split()[0] == "PDNG"
     assert read_final_statuses(hubs[1], format_about(ENQUIRY, name)) == ["ACSC"]
+    assert hubs[0].read_statuses(add_supplement(format_payment(152), 'share="2"')) == ["PDNG NARR"]
     assert hubs[1].read_statuses(answer) == ["ACTC"]

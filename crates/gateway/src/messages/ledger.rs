@@ -11,7 +11,7 @@ use wulan_payment_file::iso20022::MessageKind;
 use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
     AccountId, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
-    MAX_STATUS_SUBJECTS, Operation, PaymentStatus, Receipt, Request, ReservationAnswer,
+    MAX_STATUS_SUBJECTS, Operation, PaymentStatus, Receipt, Remittance, Request, ReservationAnswer,
     StatusSubject,
 };
 
@@ -168,6 +168,13 @@ impl Ledger for MessageLedger {
 
     async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {
         self.run_search(self.select_ledger().fetch_payment(position)).await
+    }
+
+    async fn fetch_remittance(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Option<Remittance>, ClientError> {
+        Ok(self.fetch_complete_receipt(position).await?.and_then(|own| own.remittance))
     }
 
     async fn wait_for_resolution(

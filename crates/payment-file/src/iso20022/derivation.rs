@@ -78,11 +78,11 @@ impl DerivationInput {
         }))
     }
 
-    /// Makes the other parts that a recall carries part of its claim's content.
-    pub(super) fn add_preamble(&mut self, document: &Document) {
+    /// Makes all that a recall carries part of its claim's content.
+    pub(super) fn add_untagged_parts(&mut self, document: &Document) {
         self.content_tag.digest = hash_value(
-            "claim-preamble",
-            &(self.content_tag.digest, document.list_preamble_digests()),
+            "claimed-recall",
+            &(self.content_tag.digest, document.hash_untagged_parts()),
         );
     }
 

@@ -4,7 +4,9 @@
 use std::io::Cursor;
 
 use anyhow::{Context, Result, ensure};
-use wulan_types::{BankId, Currency, Date, Digest, Operation, RecallKind, ReferencedTransfer};
+use wulan_types::{
+    BankId, Currency, Date, Digest, Operation, RecallKind, ReferencedTransfer, hash_value,
+};
 
 use super::agents::{Agent, find_agent_account, find_unresolved_agent, has_other_bank};
 use super::content::{compute_content_tag, format_remittance};
@@ -232,9 +234,25 @@ impl Document {
         self.header.get_id(self.kind.get_layout().message_id).unwrap_or_default()
     }
 
-    /// Hashes the records between the header and the transaction, which no content tag covers.
-    pub(super) fn list_preamble_digests(&self) -> Vec<Digest> {
-        self.preamble.iter().map(|own| compute_content_tag(&self.header, own).digest).collect()
+    /// Hashes what no content tag covers: the records between the header and the transaction, and the
+    /// attributes of supplementary data.
+    pub(super) fn hash_untagged_parts(&self) -> Digest {
+        let digests = self.preamble.iter().map(|own| compute_content_tag(&self.header, own).digest);
+        hash_value("untagged-parts", &(Vec::from_iter(digests), &self.transaction.attributes))
+    }
+
+    pub(crate) fn has_attributes(&self) -> bool {
+        self.transaction.attributes.iter().any(|own| !own.is_empty())
+    }
+
+    /// `other` has the same content tag. Only one may have the supplementary data of its whole message,
+    /// which comes last, and which release 0.5.0 dropped.
+    pub(crate) fn has_attributes_of(&self, other: &Self) -> bool {
+        self.transaction
+            .attributes
+            .iter()
+            .zip(&other.transaction.attributes)
+            .all(|(own, other)| own == other)
     }
 
     pub(super) fn find_settlement_date(&self) -> Option<Date> {

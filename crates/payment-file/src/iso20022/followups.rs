@@ -331,7 +331,7 @@ impl<'a> FollowupReader<'a> {
         let mut derivation_input = DerivationInput::parse_record(self.kind, header, record)?
             .context("a recall has a derived reference")?;
         if let Ok(document) = Document::parse_remittance(&document) {
-            derivation_input.add_preamble(&document);
+            derivation_input.add_untagged_parts(&document);
         }
         Ok(RecallMessage {
             kind,

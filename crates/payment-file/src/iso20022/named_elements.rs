@@ -7,7 +7,7 @@ use super::record::Record;
 
 /// These have the names of other agents and payments, and follow the document's own.
 const NESTED_MESSAGE_NAMES: [&str; 2] = ["SplmtryData", "UndrlygCstmrCdtTrf"];
-/// A follow-up of a cover payment may have no other agents than those of the customers' transfer.
+/// A cover payment, or its follow-up, may have no other agents than those of the customers' transfer.
 const UNDERLYING_AGENT_PATHS: [&str; 2] =
     ["UndrlygCstmrCdtTrf/DbtrAgt", "UndrlygCstmrCdtTrf/CdtrAgt"];
 /// The first agent of a return, which may precede the sending bank.
@@ -29,10 +29,6 @@ fn get_name(path: &str) -> &str {
 
 impl CheckedPaths {
     pub fn new(kind: MessageKind, transaction: &Record) -> Self {
-        // In a pacs.009 the parties are banks, which need no agent.
-        let find_agent = |agent: &'static str| {
-            transaction.list_element_paths().any(|path| path == agent).then_some(agent)
-        };
         let (payer, payee) = ("OrgnlTxRef/DbtrAgt", "OrgnlTxRef/CdtrAgt");
         let (mut senders, mut receivers) = match kind {
             MessageKind::Return => {
@@ -40,11 +36,14 @@ impl CheckedPaths {
             }
             MessageKind::Recall => (vec!["Assgnr", payer], vec!["Assgne", payee]),
             MessageKind::RecallAnswer => (vec!["Assgnr", payee], vec!["Assgne", payer]),
+            // Its parties are banks, which need no agent.
             MessageKind::BankTransfer => {
-                let senders = find_agent("DbtrAgt").into_iter().chain(["Dbtr"]).collect();
-                let fields = transaction.list_fields("CdtrAgt/");
-                let party = fields.iter().all(|(_, text)| text.is_empty()).then_some("Cdtr");
-                (senders, find_agent("CdtrAgt").into_iter().chain(party).collect())
+                let has_agent = transaction.list_element_paths().any(|path| path == "CdtrAgt");
+                let is_empty =
+                    transaction.list_fields("CdtrAgt/").iter().all(|(_, text)| text.is_empty());
+                let receivers =
+                    has_agent.then_some("CdtrAgt").into_iter().chain(is_empty.then_some("Cdtr"));
+                (vec!["DbtrAgt", "Dbtr"], receivers.collect())
             }
             _ => (vec!["DbtrAgt"], vec!["CdtrAgt"]),
         };
@@ -92,7 +91,8 @@ impl CheckedPaths {
                 } else if !path.split('/').any(|own| NESTED_MESSAGE_NAMES.contains(&own)) {
                     return false;
                 } else if !found_names.contains(&name) {
-                    let is_underlying_agent = !kind.is_transfer()
+                    let is_underlying_agent = (!kind.is_transfer()
+                        || found_names.contains(&"Dbtr"))
                         && UNDERLYING_AGENT_PATHS.iter().any(|own| path.ends_with(own));
                     // Beside a UETR, the TxId is not the reference, and a recall's original is not verified.
                     let is_unused_id = match name {

@@ -47,6 +47,8 @@ pub struct Record {
     pub(super) xml: String,
     /// Where each child starts in `xml`.
     pub(super) child_offsets: Vec<usize>,
+    /// For each element inside supplementary data, its sorted attributes but `Ccy`. No field has them.
+    pub(super) attributes: Vec<Vec<String>>,
 }
 
 impl Record {

@@ -15,9 +15,12 @@ use super::kind::MessageKind;
 use super::portable::{MAX_ATTRIBUTE_COUNT, check_name, check_namespace};
 use super::record::{MAX_ELEMENT_BYTES, Record};
 use super::xml_writer::{append_escaped, is_forbidden};
+use crate::list::normalize_text;
 
 /// The schemas nest about 12 levels.
 const MAX_DEPTH: usize = 32;
+/// Each serializer writes its own hints in it.
+const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 const HASH_CHUNK_BYTES: u64 = 256 * 1024;
 const BUFFER_BYTES: usize = 16 * 1024;
 
@@ -144,6 +147,7 @@ impl<R: Read + Seek> MessageReader<R> {
                     self.record_offset = self.event_offset;
                     self.record.arena.clear();
                     self.record.fields.clear();
+                    self.record.attributes.clear();
                     self.field_offset = Some(self.path.len() + 1);
                 }
                 (Token::End, depth) if depth + 1 == self.record_depth => {
@@ -280,7 +284,7 @@ impl<R: Read + Seek> MessageReader<R> {
 
     /// Only supplementary data has a `namespace`, and other attributes than `Ccy`.
     fn append_start_tag(&mut self, tag: &BytesStart, namespace: Option<String>) -> Result<()> {
-        let (record, mut names) = (&mut self.record, HashSet::new());
+        let (record, mut names, mut values) = (&mut self.record, HashSet::new(), Vec::new());
         record.xml.extend(["<", check_name(tag.local_name().into_inner())?]);
         namespace.iter().try_for_each(|namespace| {
             record.append_attribute("xmlns", check_namespace(namespace)?)
@@ -299,6 +303,14 @@ impl<R: Read + Seek> MessageReader<R> {
             } else if namespace.is_some() && key.as_namespace_binding().is_none() {
                 let (namespace, name) = self.reader.resolver().resolve_attribute(key);
                 let name = check_name(name.into_inner())?;
+                let uri =
+                    if let ResolveResult::Bound(own) = namespace { own.into_inner() } else { "" };
+                if uri != SCHEMA_INSTANCE_NAMESPACE {
+                    values.push(
+                        [uri, name, &normalize_text(&value).split_whitespace().collect::<String>()]
+                            .join(" "),
+                    );
+                }
                 let prefix = match namespace {
                     ResolveResult::Unbound => String::new(),
                     _ if key.into_inner() == "xml:lang" => "xml:".into(),
@@ -322,6 +334,8 @@ impl<R: Read + Seek> MessageReader<R> {
             }
         }
         record.xml.push('>');
+        values.sort_unstable();
+        record.attributes.extend(namespace.map(|_| values));
         Ok(())
     }
 

@@ -7,6 +7,7 @@ use futures_util::{StreamExt, stream};
 use wulan_client::ClientError;
 use wulan_types::{Entry, EntryPosition, Height, Outcome, PaymentStatus, Rejection, StatusSubject};
 
+use super::attributes::{compare_attributes, needs_comparison};
 use super::{Claim, Ledger, RowResult, RowStatus};
 use crate::list::{PaymentList, Row, Source};
 
@@ -186,13 +187,19 @@ pub async fn resolve_conflicts(
     let subjects =
         Vec::from_iter(row_indexes.iter().map(|&index| list.rows[index].create_subject()));
     let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+    let earlier_results = Vec::from_iter(row_indexes.iter().map(|&index| (index, results[index])));
     let resolutions =
-        (row_indexes.iter().copied().zip(statuses)).map(|(index, status)| async move {
-            (index, resolve_conflict(ledger, &list.rows[index], status, min_height).await)
+        earlier_results.into_iter().zip(statuses).map(|((index, mut result), status)| async move {
+            let row = &list.rows[index];
+            if result.status != RowStatus::Settled {
+                result =
+                    select_result(result, resolve_conflict(ledger, row, status, min_height).await?);
+            }
+            Ok::<_, ClientError>((index, compare_attributes(ledger, row, result).await?))
         });
     let mut resolutions = stream::iter(resolutions).buffer_unordered(FETCH_CONCURRENCY);
-    while let Some((index, resolution)) = resolutions.next().await {
-        results[index] = select_result(results[index], resolution?);
+    while let Some((index, result)) = resolutions.next().await.transpose()? {
+        results[index] = result;
     }
     Ok(())
 }
@@ -204,8 +211,9 @@ pub fn take_conflicts(
     row_indexes: impl IntoIterator<Item = usize>,
 ) -> Vec<usize> {
     let Source::Message(_) = list.source else { return Vec::new() };
-    let indexes =
-        Vec::from_iter(row_indexes.into_iter().filter(|&index| needs_resolution(&results[index])));
+    let indexes = Vec::from_iter(row_indexes.into_iter().filter(|&index| {
+        needs_resolution(&results[index]) || needs_comparison(&list.rows[index], &results[index])
+    }));
     for &index in &indexes {
         if results[index].is_conflict() {
             results[index] = create_incomparable_result();

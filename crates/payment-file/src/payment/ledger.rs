@@ -8,7 +8,7 @@ use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
     Operation, Outcome, Parameters, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Receipt,
-    Refusal, Rejection, Request, ReturnReason, StatusSubject,
+    Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject,
 };
 
 use crate::list::Row;
@@ -64,6 +64,14 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         &self,
         position: EntryPosition,
     ) -> impl Future<Output = Result<Option<Entry>, ClientError>> + Send;
+
+    /// Returns the remittance of the settled payment at `position`, unless it is pruned.
+    fn fetch_remittance(
+        &self,
+        _position: EntryPosition,
+    ) -> impl Future<Output = Result<Option<Remittance>, ClientError>> + Send {
+        async { Ok(None) }
+    }
 
     /// Returns the entry that ends `reservation` and its position, unless the wait fails.
     fn wait_for_resolution(
@@ -194,6 +202,18 @@ impl Ledger for ClusterLedger {
             return Ok(self.fetch_entry(first).await?.or(Some(entry)));
         }
         Ok(Some(entry))
+    }
+
+    async fn fetch_remittance(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Option<Remittance>, ClientError> {
+        match self.client.fetch_receipt(position).await {
+            Ok(receipt) => Ok(receipt.remittance),
+            Err(ClientError::Refused(Refusal::NotAuthorized)) => Ok(None),
+            Err(error) if error.is_pruning() => Ok(None),
+            Err(error) => Err(error),
+        }
     }
 
     async fn wait_for_resolution(

@@ -1,6 +1,7 @@
 //! Pays a list through the ledger, without any file.
 
 mod added_rows;
+mod attributes;
 mod claims;
 mod conflicts;
 mod declaration;

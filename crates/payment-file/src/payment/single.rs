@@ -3,6 +3,7 @@
 use wulan_client::ClientError;
 use wulan_types::{Height, PaymentStatus, Rejection};
 
+use super::attributes::compare_attributes;
 use super::claims::select_reference;
 use super::conflicts::{
     create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
@@ -19,6 +20,15 @@ async fn submit_row(ledger: &impl Ledger, row: &Row) -> Result<Answer, ClientErr
 
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
 pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
+    match settle_row(ledger, row).await? {
+        result if result.is_from_earlier_run => {
+            Box::pin(compare_attributes(ledger, row, result)).await
+        }
+        result => Ok(result),
+    }
+}
+
+async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
     for _ in 0..MAX_ROUNDS {
         let answer = match row.derivation {
             // Boxed, so that the future of a payment stays small.
