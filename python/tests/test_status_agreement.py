@@ -1,7 +1,12 @@
-"""Transactions go through gateways and as files, under faults. Each has one final status."""
+"""Transactions go through gateways and as files, under faults. Each has one final status.
+
+One replica lies to terminals and another lags. Records expire, the history is pruned, and the
+directory and the keys of banks and of a replica change.
+"""
 
 import collections
 import concurrent.futures
+import contextlib
 import datetime
 import itertools
 import os
@@ -12,9 +17,10 @@ import time
 from pathlib import Path
 
 import pytest
-from hub import Hub, format_followup, run_gateway, run_hub_cluster
+from hub import Hub, format_followup, prune_history, run_hub_cluster
 from iso_messages import BICS, create_uetr, format_pacs_004, format_pacs_008, read_fields
-from local_cluster import TEST_TIMEOUT_S, wait_until
+from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
+from lying_replica import CREDIT, STATUSES, LyingReplica
 
 SEEDS = range(int(os.environ.get("WULAN_STATUS_SEEDS", "1")))
 INSTANT_LIFETIME_S = 8
@@ -28,12 +34,18 @@ FINAL_CODES = ("ACSC", "ACTC", "RJCT")
 class Exchange:
     """Payment N has N + 1 euros, and its return N + 1 cents. Every second return has no `RtrId`."""
 
-    def __init__(self, network, directory):
-        self.network, self.directory, self.file_numbers = network, directory, itertools.count()
-        self.hubs = [Hub(url) for url in network.gateway_urls]
+    def __init__(self, directory, liar):
+        self.directory, self.liar, self.file_numbers = directory, liar, itertools.count()
+        self.processes, self.network, self.hubs = contextlib.ExitStack(), None, []
         self.payments = {}
         # By the subject and the payment's number, each final status with its position.
         self.statuses = collections.defaultdict(set)
+
+    def restart_cluster(self):
+        self.processes.close()
+        cluster = run_cluster(self.directory / "cluster", has_gateways=True)
+        self.network = self.processes.enter_context(cluster)
+        self.hubs = [Hub(url) for url in self.network.gateway_urls]
 
     def find_position(self, number):
         return next(
@@ -95,7 +107,7 @@ class Exchange:
             for action, number in itertools.product(ACTIONS, range(PAYMENT_COUNT))
         ]
         generator.shuffle(deliveries)
-        lagging_replica = generator.randrange(4)
+        lagging_replica = generator.choice([own for own in range(4) if own != self.liar])
         with concurrent.futures.ThreadPoolExecutor(12) as executor:
             futures = [executor.submit(self.deliver_message, *own) for own in deliveries]
             while concurrent.futures.wait(futures, 0.3).not_done:
@@ -109,10 +121,18 @@ class Exchange:
         directory.mkdir()
         self.network.submit_proposal(directory, *arguments)
 
-    def replace_tag_keys(self):
+    def replace_encryption_keys(self):
         for home in (self.network.directory / f"bank-{bank}" for bank in (0, 1)):
-            self.network.run_command("keygen", "--tag-key", home / "tag.key")
+            for name in ("tag", "reading"):
+                self.network.run_command("keygen", f"--{name}-key", home / f"{name}.key")
             self.network.run_command("admin", "publish-keys", key_path=home / "admin.key")
+
+    def replace_replica_keys(self):
+        path = self.directory / "replica.key"
+        self.submit_proposal("replace-keys", "--bank", 3, "--new-replica-key", path)
+        self.processes.close()
+        path.replace(self.network.directory / "bank-3/replica.key")
+        self.restart_cluster()
 
     def read_ledger(self):
         """Return the positions of each payment, return and recall, up to a new marker payment."""
@@ -132,17 +152,11 @@ class Exchange:
         return positions
 
     def prune_history(self):
-        options = ["--duration-s", 2, "--waive-archives", "--max-segment-duration-s", 1]
-        self.submit_proposal("retention", *options)
         positions = filter(None, map(self.find_position, range(PAYMENT_COUNT)))
-        last_height = max(int(own.split(":")[0]) for own in positions)
-
-        def is_pruned():
-            self.network.read_credit("0-1")
-            with self.hubs[1].send_call(f"/events?after={last_height}:0") as response:
-                return response.status == 410
-
-        wait_until(is_pruned)
+        last_position = max(positions, key=lambda own: int(own.split(":")[0]))
+        prune_history(self.network, self.directory, self.hubs[1], last_position)
+        # A replica keeps its latest blocks in memory.
+        self.restart_cluster()
 
 
 def finish_deliveries(exchange, number):
@@ -157,31 +171,37 @@ def finish_deliveries(exchange, number):
 def test_no_transaction_gets_two_final_statuses(tmp_path, seed):
     generator, directory = random.Random(seed), tmp_path / "cluster"
     directory.mkdir()
-    # Later rules retain expired records, which would spare the searches of the history.
-    parameters = {"rules_version": 5, "snapshot_interval_us": 10**6}
+    # Rules version 6 retains expired records, which spares most searches of the history.
+    parameters = {"rules_version": 5 + seed % 2, "snapshot_interval_us": 10**6}
     with run_hub_cluster(directory, INSTANT_LIFETIME_S, **parameters) as network:
-        exchange = Exchange(network, tmp_path)
+        cluster_id = bytes.fromhex(network.cluster.id)
+    # The payer's or the payee's own replica lies.
+    exchange = Exchange(tmp_path, liar=generator.randrange(2))
+    liar = LyingReplica(directory / f"bank-{exchange.liar}", cluster_id, seed)
+    with liar.serve_terminals(), exchange.processes:
         changes = [
-            exchange.replace_tag_keys,
-            lambda: time.sleep(INSTANT_LIFETIME_S),
+            exchange.replace_encryption_keys,
+            exchange.replace_replica_keys,
             lambda: exchange.submit_proposal(
                 "agents", "--set", f"{NEW_BIC}=1-8", "--set", f"{BICS[1]}=1-6"
             ),
         ]
         generator.shuffle(changes)
-        for apply_change in [lambda: None, *changes]:
+        expiry_index = generator.randrange(len(changes))
+        for index, apply_change in enumerate([exchange.restart_cluster, *changes]):
             apply_change()
             exchange.run_round(generator)
-        with run_gateway(network, bank=0) as payer_url, run_gateway(network, bank=1) as payee_url:
-            exchange.hubs = [Hub(payer_url), Hub(payee_url)]
-            for number in range(PAYMENT_COUNT):
-                finish_deliveries(exchange, number)
-            positions = exchange.read_ledger()
-            accounts = ["0-5", "1-5", "1-6", "1-8"]
-            credits = [*map(network.read_credit, accounts)]
-            exchange.prune_history()
-            exchange.run_round(generator)
-        assert [*map(network.read_credit, accounts)] == credits
+            time.sleep(INSTANT_LIFETIME_S if index == expiry_index else 0)
+        exchange.restart_cluster()
+        for number in range(PAYMENT_COUNT):
+            finish_deliveries(exchange, number)
+        positions = exchange.read_ledger()
+        accounts = ["0-5", "1-5", "1-6", "1-8"]
+        credits = [*map(exchange.network.read_credit, accounts)]
+        exchange.prune_history()
+        exchange.run_round(generator)
+        assert [*map(exchange.network.read_credit, accounts)] == credits
+    assert liar.lie_counts[STATUSES] and liar.lie_counts[CREDIT]
     for action, number in itertools.product(ACTIONS[:3], range(PAYMENT_COUNT)):
         statuses, actual = exchange.statuses[action, number], positions[action, number]
         if actual:
