@@ -18,7 +18,7 @@ use std::path::Path;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
 use wulan_types::{KeyHistory, ReplicaId, SECOND};
 
@@ -66,9 +66,8 @@ impl ArchiveProcess {
         let Some(server) = Server::bind_socket(config)? else { return Ok(None) };
         while let Err(error) = archiver.watch_location() {
             archiver.confirm_identity()?;
-            let has_read_inventory = archiver.state.lock().saved_inventory.is_some();
             // A full volume must not keep the archive from serving its history.
-            if has_read_inventory {
+            if archiver.state.lock().confirmed_at.is_some() {
                 break;
             }
             tracing::warn!(%error, "cannot read the inventory");
@@ -221,6 +220,13 @@ impl Archiver {
                 *self.shared_header.lock() = None;
             }
             Some(_) => {}
+            // Below a gap, only that file may have the proofs from before a key change.
+            None if state.saved_inventory.is_none() && state.last_change_height > 0 => {
+                state.confirmed_at = Some(Instant::now());
+                bail!(
+                    "cannot read inventory.json; restore it from a copy, or delete it if the error lasts"
+                );
+            }
             None => state.listed_heights.clear(),
         }
         state.confirmed_at = Some(Instant::now());

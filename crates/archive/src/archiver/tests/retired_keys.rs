@@ -11,7 +11,10 @@ use wulan_types::{
     Rejection, ReplicaId, Signable, compute_summary_digest,
 };
 
+use super::faulty_objects::Faults;
 use super::harness::*;
+use crate::archiver::Archiver;
+use crate::remote::Service;
 use crate::{CheckDepth, Heights, Member};
 
 impl Chain {
@@ -440,4 +443,22 @@ fn change_that_only_a_restore_shows_revokes_only_the_proofs_of_fetched_blocks_be
         drop(state);
         assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, expected);
     }
+}
+
+#[test]
+fn inventory_that_is_unreadable_at_the_start_keeps_its_proofs() {
+    let chain = Chain::new(4);
+    let [mut archive] = create_peers_with_gap(&chain, [PAYEE]);
+    archive.run_check(CheckDepth::Names);
+    archive.learn_keys(chain.retire_signers());
+    let member = Box::new(archive.member.clone());
+    archive.archiver = Archiver::open(&archive.archiver.config, member).unwrap();
+    archive.archiver.unreadable_timeout = std::time::Duration::ZERO;
+    let unreadable_names = ["inventory.json".into()].into();
+    let objects = archive.inject_faults(0, Faults { unreadable_names, ..Faults::default() });
+    archive.archiver.start_check(CheckDepth::Names);
+    _ = archive.archiver.run_requested_check();
+    assert_eq!(archive.get_status().archived_heights, [7..=9]);
+    objects.faults.lock().unreadable_names.clear();
+    assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [1..=3, 7..=9]);
 }
