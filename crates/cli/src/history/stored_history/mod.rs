@@ -71,7 +71,7 @@ pub struct StoredHistory {
     pub is_archive_copy: bool,
     /// Whether the home is that of a node outside the committee, which need not store shares.
     pub is_observer: bool,
-    proof_results: ancestry::ProofResults,
+    proof_results: parking_lot::Mutex<ancestry::ProofResults>,
     home_directory: PathBuf,
     /// The same home with its own archive, which proves the end of a copy. It opens on first use.
     own_history: OnceLock<Option<Box<Self>>>,
@@ -175,7 +175,6 @@ impl StoredHistory {
             let gaps = directory.list_gaps().missing.into_iter();
             gaps.for_each(|run| proven_heights.remove(run));
         }
-        let proof_results = proven_heights.into_iter().map(|run| (run, true));
         Ok(Self {
             genesis,
             config,
@@ -185,7 +184,7 @@ impl StoredHistory {
             reader,
             is_archive_copy,
             is_observer,
-            proof_results: ancestry::ProofResults::new(proof_results.collect()),
+            proof_results: ancestry::ProofResults::from_trusted_heights(proven_heights),
             home_directory: home_directory.into(),
             own_history: OnceLock::new(),
         })
