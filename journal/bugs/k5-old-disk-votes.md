@@ -80,4 +80,4 @@ workload seeds). The test's bound had been raised to 1 s with this fix. The orig
 `new_votes_of_an_old_disk_do_not_replace_the_proof` and `new_batches_of_an_old_disk_do_not_replace_the_proof` fail without retention.
 On four real processes, a truncated disk whose witness first got its new batches from the others did not rejoin within 15 s. Now it does, and an intact one does not.
 `old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable` is expected to fail. `lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted` was too, before the file of votes.
-`lost_vote_in_a_logged_certificate_causes_a_rejoin_after_its_only_witness_has_lost_power` covers the log, and `lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once` is expected to fail.
+`lost_vote_in_a_logged_certificate_causes_a_rejoin_after_all_witnesses_have_lost_power` covers the log, and `lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once` is expected to fail.

@@ -330,17 +330,25 @@ fn lost_vote_causes_a_rejoin_after_its_only_witness_has_restarted() {
     assert!(is_lost_vote_detected_after_restart(2), "replica 3 requested no rejoin");
 }
 
-/// Replica 1 is cut off, so each certificate that replica 2 logs has a vote of replica 3.
+/// Running lanes cause no write of the votes, and the answers lack every other proof.
 #[test]
-fn lost_vote_in_a_logged_certificate_causes_a_rejoin_after_its_only_witness_has_lost_power() {
-    let mut plan = create_lost_vote_plan(7 * SECOND);
-    let partition = create_partition(&[3], &[2], Traffic::All);
-    add_disruption(&mut plan, SECOND / 2..920 * MILLISECOND, partition);
-    let partition = create_partition(&[1], &[0, 2, 3], Traffic::All);
-    add_disruption(&mut plan, 900 * MILLISECOND..2 * SECOND, partition);
-    let time = SECOND + 10 * MILLISECOND;
-    add_disruption(&mut plan, time..time + 1, DisruptionKind::PowerLoss { replicas: vec![2] });
-    assert!(run_with_late_request(&plan, true).is_some(), "replica 3 requested no rejoin");
+fn lost_vote_in_a_logged_certificate_causes_a_rejoin_after_all_witnesses_have_lost_power() {
+    for protocol in [ProtocolKind::Pbft, ProtocolKind::HotStuff2] {
+        let mut plan = create_plan(4, Policy::FixedWith(protocol, Replication::Full), 5 * SECOND);
+        plan.parameters.epoch_duration_us = 7 * SECOND;
+        // Each certificate then has a vote of replica 3.
+        add_disruption(&mut plan, SECOND / 4..3 * SECOND / 2, create_fault(FaultKind::Crash, &[2]));
+        let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1] };
+        add_disruption(&mut plan, SECOND..3 * SECOND / 2, power_loss);
+        add_rollback(&mut plan, &[3], SECOND..2 * SECOND, SECOND / 2);
+        let restart = Restart::run(&plan, 2 * SECOND, |transit| {
+            if let PeerMessage::HandshakeAnswer(answer) = &mut transit.message {
+                (answer.batch, answer.executed_position, answer.certificate) = (None, 0, None);
+                answer.retained_statements.iter_mut().for_each(|(batch, _)| *batch = None);
+            }
+        });
+        restart.assert_rejoin_is_first();
+    }
 }
 
 /// K5. Replica 2 gets only the last votes before the rollback, and writes them after 100 to 200 ms.
