@@ -21,7 +21,7 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 | `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. Or the own reference has an entry of the same rule with another tag, and no claim gives it to another bank's payment. |
 | `Derivation::find_record`, for a rejected entry | Its reason | That entry has the return's tag, or returns its credit under the reference that a claim of equal content names. |
 | `Derivation::find_claimed_result` | The ledger's reason | A claim of equal content names the reference, whose verified entry is a rejected return of the same credit. |
-| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
+| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element, or persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
 | `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, or has a comparable entry with another tag; and the stated date has not expired. |
 | `reject_payment`, without a reference | The fault | The bytes have no id under which a copy could have been paid. |
 | `separate_returns` | `AM05` | An earlier transaction of the message has the same content and name of its credit, and no `RtrId`. That holds in any state of the directory. One with other content is first looked up, as above. |
@@ -39,7 +39,6 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 - A malformed copy without any valid date is rejected if its settlement is pruned and its record has expired.
 - `AM05` concerns the content that was delivered. A return with an `RtrId` is other content once a position is added.
 - An enquiry with only a `TxId` gets the status of the latest payment with it, also if a later one is on its way.
-- A gateway of 0.5.0 can pay a transaction that only this release finds malformed.
 - A recall that an earlier release delivered is rejected if this one finds its ids malformed.
 
 ## Requests, files and reads

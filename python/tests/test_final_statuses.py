@@ -117,7 +117,7 @@ def test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected(network, h
     ):
         assert hubs[0].read_statuses(format_payment_with_id(spelling)) == ["ACSC"]
     assert hubs[0].read_statuses(format_payment_with_id("INV  18")) == ["RJCT FF01"]
-    assert hubs[0].read_statuses(format_payment_with_id("INV 18"))[0].startswith("RJCT")
+    assert hubs[0].read_statuses(format_payment_with_id("INV 18")) == ["RJCT FF01"]
     assert network.read_credit("1-5") == credit + 100
 
 

@@ -193,6 +193,23 @@ def test_a_recall_answer_with_another_status_is_no_repeat(hubs):
     assert hubs[1].read_statuses(message) == ["PDNG AM05"]
 
 
+def test_the_rejection_of_an_ambiguous_transaction_binds_a_gateway_that_accepts_it(hubs):
+    """Release 0.5.0 finds the edited messages valid, like the unedited ones here."""
+    ids = format_ids(transaction="T-170", position=settle_payment(hubs, 170, "T-170", False))
+    for hub, message, old, new in [
+        (hubs[0], format_payment(171), "</PmtId>", "</PmtId><PmtId/>"),
+        (
+            hubs[1],
+            format_returns(format_return(ids, return_id="R170")),
+            ids,
+            ids + format_ids(None, "T-170"),
+        ),
+    ]:
+        assert hub.read_statuses(message.replace(old, new)) == ["RJCT FF01"]
+        assert hub.read_statuses(message) == ["RJCT AM05"]
+    assert read_final_statuses(hubs[0], format_followup(ENQUIRY, 171)) == ["RJCT FF01"]
+
+
 def add_supplement(message, attributes, parent="CdtTrfTxInf"):
     split = f'<Split xmlns="urn:example:split" {attributes}/>'
     return message.replace(

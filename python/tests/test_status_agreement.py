@@ -115,6 +115,7 @@ class Exchange:
                     time.sleep(0.3)
         for future in futures:
             future.result()
+        assert not {key: own for key, own in self.statuses.items() if len(own) > 1}
 
     def submit_proposal(self, *arguments):
         directory = self.directory / f"proposal-{next(self.file_numbers)}"

@@ -6,9 +6,10 @@ use jiff::Timestamp;
 use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{Original, describe_mismatch};
-use wulan_payment_file::{Ledger, RowResult};
+use wulan_payment_file::{Code, Ledger, RowResult};
 use wulan_types::{
-    BankId, Entry, EntryPosition, Micros, PaymentStatus, Receipt, Refusal, SECOND, StatusSubject,
+    BankId, Entry, EntryPosition, Micros, PaymentStatus, Receipt, Refusal, Rejection, SECOND,
+    StatusSubject,
 };
 
 use super::MessageRun;
@@ -278,8 +279,10 @@ impl MessageRun {
             entry: None,
             is_confirmed: false,
         };
-        // Only the entry has the payee's reason.
-        if !needs_entry && !original.has_details() && !recorded.result.is_released() {
+        // Only the entry has the payee's reason, or the fault of an invalid transaction.
+        let has_reason = recorded.result.is_released()
+            || recorded.result.code == Some(Code::Rejection(Rejection::SameAccount));
+        if !needs_entry && !original.has_details() && !has_reason {
             return Ok(Ok(recorded));
         }
         let receipt = match status {

@@ -82,8 +82,9 @@ impl MessageRun {
         {
             return Ok(TransactionStatus::from_result(&result));
         }
-        for row in rows.iter().filter(|_| needs_record) {
-            let result = self.submit_row(row).await?;
+        for mut row in rows.into_iter().filter(|_| needs_record) {
+            row.payment.amount = fault.get_record_amount();
+            let result = self.submit_row(&row).await?;
             if !is_own_rejection(&result) {
                 return Ok(TransactionStatus::from_result(&result));
             }

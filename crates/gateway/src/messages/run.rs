@@ -98,7 +98,7 @@ impl MessageRun {
         mut invalid: InvalidTransaction,
     ) -> Result<TransactionStatus> {
         // A final rejection must not rest on an outdated directory or time zone.
-        if invalid.needs_record {
+        if invalid.needs_record && !invalid.fault.is_ambiguous {
             let instruction = self.take_current_instruction(index).await?;
             invalid = match self.attempt_instruction(instruction).await? {
                 Ok(status) => return Ok(status),

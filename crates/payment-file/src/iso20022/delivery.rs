@@ -276,6 +276,7 @@ impl DeliveryReader<'_> {
         let rows =
             Vec::from_iter(references.map(|own| Row::create_unpayable(self.bank, own, terms)));
         let needs_record = fault.depends_on_state()
+            || fault.is_ambiguous
             || has_zone_fault(records, &self.rules.time_zone)
             || check_spelling(kind, record).is_err();
         let needs_record = needs_record && !rows.is_empty();

@@ -23,17 +23,39 @@ pub const UNKNOWN_AGENT: &str = "RC01";
 pub struct Fault {
     pub code: String,
     pub message: String,
+    /// Whether XML readers can differ on an element, so that release 0.5.0 may find the transaction valid.
+    pub is_ambiguous: bool,
+}
+
+/// The faults that the record of an invalid transaction states, by its amount minus 2. Any other is
+/// reported as [`UNKNOWN_AGENT`], as release 0.5.0 does.
+const RECORDED_CODES: [&str; 2] = [INVALID_FORMAT, FORBIDDEN_ELEMENT];
+
+/// Reverses [`Fault::get_record_amount`].
+pub(crate) fn find_recorded_code(amount: u64) -> Option<&'static str> {
+    RECORDED_CODES.get(usize::try_from(amount.checked_sub(2)?).ok()?).copied()
 }
 
 impl Fault {
     pub fn new(code: &str, message: impl ToString) -> Self {
-        Self { code: code.into(), message: message.to_string() }
+        Self { code: code.into(), message: message.to_string(), is_ambiguous: false }
+    }
+
+    pub(super) fn from_ambiguity(message: impl ToString) -> Self {
+        Self { is_ambiguous: true, ..Self::new(INVALID_FORMAT, message) }
+    }
+
+    /// Returns the amount of the unpayable row that records this fault.
+    pub fn get_record_amount(&self) -> u64 {
+        RECORDED_CODES.iter().position(|&own| own == self.code).map_or(1, |index| index as u64 + 2)
     }
 
     /// Takes the code of the fault that has caused `error`, or else `default_code`.
     pub fn from_error(error: &Error, default_code: &str) -> Self {
-        let code = error.downcast_ref::<Self>().map_or(default_code, |fault| &fault.code);
-        Self::new(code, format_args!("{error:#}"))
+        let cause = error.downcast_ref::<Self>();
+        let fault =
+            Self::new(cause.map_or(default_code, |own| &own.code), format_args!("{error:#}"));
+        Self { is_ambiguous: cause.is_some_and(|own| own.is_ambiguous), ..fault }
     }
 
     /// Returns whether the same transaction may be valid under another directory or at another time.

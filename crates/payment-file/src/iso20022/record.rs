@@ -164,16 +164,24 @@ impl Record {
                 && !REPEATABLE_NAMES.contains(&name)
             {
                 let names = Vec::from_iter(path.split('/').take(shared_depth + 1));
-                bail!("{} occurs more than once", names.join("/"));
+                bail!(Fault::from_ambiguity(format_args!(
+                    "{} occurs more than once",
+                    names.join("/")
+                )));
             }
             found_depth = found_depth.max(depth);
             match own_path.strip_prefix(path) {
                 Some("") => {
                     let own_text = self.arena[text_range.clone()].trim_ascii();
-                    ensure!(text.replace(own_text).is_none(), "{path} occurs more than once");
+                    ensure!(
+                        text.replace(own_text).is_none(),
+                        Fault::from_ambiguity(format_args!("{path} occurs more than once"))
+                    );
                 }
                 Some(rest) if rest.starts_with('/') && rest != "/@Ccy" => {
-                    bail!("{path} has the child {}, expected only text", &rest[1..])
+                    let message =
+                        format!("{path} has the child {}, expected only text", &rest[1..]);
+                    bail!(Fault::from_ambiguity(message))
                 }
                 _ => {}
             }

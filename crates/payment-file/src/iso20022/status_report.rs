@@ -125,7 +125,7 @@ pub struct ReportedMessage<'a> {
 }
 
 fn write_reason(writer: &mut MessageWriter<impl Write>, reason: Option<&Fault>) -> Result<()> {
-    let Some(Fault { code, message }) = reason else { return Ok(()) };
+    let Some(Fault { code, message, .. }) = reason else { return Ok(()) };
     writer.open_path("StsRsnInf")?;
     writer.write_text("Rsn/Cd", code)?;
     let characters = Vec::from_iter(message.chars().take(MAX_DESCRIPTION_CHARACTERS));

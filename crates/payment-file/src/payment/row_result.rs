@@ -6,6 +6,7 @@ use serde::Serialize;
 use wulan_types::{Entry, EntryPosition, Outcome, PaymentStatus, Refusal, Rejection, ReturnReason};
 
 use super::Answer;
+use crate::iso20022::fault::find_recorded_code;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
@@ -48,7 +49,7 @@ pub struct RowResult {
     /// That of the first settlement.
     pub position: Option<EntryPosition>,
     pub is_from_earlier_run: bool,
-    /// The payee's, if this run has seen the entry that declined the payment.
+    /// The payee's, or the fault of an invalid transaction, if this run has seen the entry that states it.
     pub decline_reason: Option<ReturnReason>,
 }
 
@@ -100,6 +101,18 @@ impl RowResult {
     pub fn from_entry(entry: &Entry, position: EntryPosition) -> Self {
         let decline_reason = entry.operation.get_resolution().and_then(|own| own.reason);
         match entry.outcome {
+            Outcome::Rejected(reason @ Rejection::SameAccount)
+                if entry.operation.get_content_tag().is_some() =>
+            {
+                let code = entry
+                    .operation
+                    .get_transfer()
+                    .and_then(|(.., amount)| find_recorded_code(amount));
+                Self {
+                    decline_reason: code.and_then(|own| own.parse().ok()),
+                    ..Self::from_rejection(reason)
+                }
+            }
             Outcome::Rejected(reason) => Self { decline_reason, ..Self::from_rejection(reason) },
             Outcome::Reserved { .. } => Self::from_status(PaymentStatus::Reserved(position)),
             _ => Self::from_settlement(position, true),
