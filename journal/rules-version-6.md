@@ -10,12 +10,13 @@ Banks install 0.6.0 one at a time, so a fix that changes a block's result waits 
 | `expires_used_approvals` | [B1023](bugs/b1023-approvals-grow-state.md) | The used approvals that have not expired |
 | `enforces_second_key` | [B1013](bugs/b1013-barred-admin-revives-agent.md), [B1014](bugs/b1014-approver-becomes-admin-key.md) | None |
 | `moves_close_with_zone` | [B847](bugs/b847-close-in-wrong-zone.md) | None |
-| `discounts_loaded_trials` | [B245](bugs/b245-load-during-trials.md) | None |
+| `discounts_loaded_trials` | [B245](bugs/b245-load-during-trials.md) | The loads at which each protocol has had an error |
+| `replaces_slowing_leaders` | [K30](bugs/k30-bounded-slowdowns.md) | Each member's usual latency, and a back-off |
 | `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
 | `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
 | `separates_lane_excess` | [B1022](bugs/b1022-one-lane-fills-quota.md) | One more key among each period's bytes by lane |
 
-The new state has snapshot items of its own, which only a block of version 6 creates. So a snapshot of version 5 keeps its bytes.
+The new state has snapshot items or tags of its own, which only a block of version 6 creates. So a snapshot of version 5 keeps its bytes.
 
 We first left the disk format at 5, since a snapshot begins with its rules version. The first rolling upgrade from the real 0.5.0 showed that its archive process then outlives the activation,
 although the manual says that it exits: it watches only the manifest. So the log's writer raises the manifest to format 6 before it logs the first decision with those rules.

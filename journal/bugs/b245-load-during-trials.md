@@ -1,4 +1,4 @@
-# B245: load that one member sends only during trials keeps a slow `leaderless` (partly fixed)
+# B245: load that one member sends only during trials keeps a slow `leaderless` (fixed under rules version 6)
 
 **Found by** a model that tested the learner and had not written it.
 
@@ -45,13 +45,25 @@ A trial at an equal load that happens to be slow still clears any arm for 256 s.
 
 **Cause.** An error that the trial had too counted as common to all protocols, whatever its load. That acquitted a slow protocol, unless it was speculative.
 
-**Fix.** With `discounts_loaded_trials`, a trial at over 1.5 times the load acquits no protocol. The error that it shares is common only at that load: it is not charged to the trial's protocol,
-and is forgotten when a switch brings the lower load back. The state has no new field. In the learner's test, the slow `zyzzyva` runs in 7 of 2,000 epochs, against 1,985 under version 5.
+**Fix.** With `discounts_loaded_trials`, the learner records the lowest load at which each protocol has had a lasting error. A protocol that has the common error at a lower load than all others is charged with it:
+for 32 s if that load is a sixteenth lower, and for 256 s if a third. The next protocol then runs until it has the error at the low load too, which ends the charge at once.
+So the members must go on slowing every protocol, and gain nothing from the slow one.
 
-**Cost.** Members whose load slows every protocol, and is higher in trials, can now have the best one left. It returns once the load halves, or after 256 s. No run on real processes was made.
+| Slow epochs in the learner's test, of 500 | Version 5 | Version 6 |
+|---|---|---|
+| Trials at 1.33 or 1.11 times the load | 491 to 497 | 25 to 27 |
+| The same load for the first epochs after a trial too | 491 to 497 | 50 to 58 |
 
-**Tests.** `load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol` runs both versions. `members_that_slow_every_protocol_frame_one_only_while_their_load_lasts` and
-`members_that_slow_each_robust_protocol_in_turn_cannot_make_it_thrash` bound the cost. No earlier test of poisoning or thrashing changed.
+| Earlier attempt | Result |
+|---|---|
+| A trial at over 1.5 times the load acquits no protocol | Near the capacity, less suffices to slow a trial. It also compared single epochs, so a load that varied by 60% left the best protocol for 523 of 2,000 epochs. |
+| Keep each protocol's lowest peak load for good | One quiet window charged `leaderless` again and again: 846 of 2,000 epochs, with a load that varied by 30%. Only the latest window now charges a protocol. |
 
-**What remains.** Near the capacity, less than half as much load again can slow a trial. The load of honest banks varies by that much, so the rule would then blame protocols for shared slowdowns.
-`slightly_higher_load_in_trials_cannot_keep_a_slow_robust_protocol` is expected to fail.
+**Cost.** While every protocol is slow and the load of each epoch varies, the second best runs more often: in 38 to 156 of 2,000 epochs at 15 to 60%, against 15 to 44 under version 5, and no more often at 5%.
+Members whose load slows every protocol, and is higher in trials, can have the best one left until the load halves, or for those 32 or 256 s. No run on real processes was made.
+
+**Tests.** `load_that_slows_only_trials_…` and `slightly_higher_load_in_trials_cannot_keep_a_slow_robust_protocol` run both versions. `members_that_slow_every_protocol_frame_one_only_while_their_load_lasts`,
+`varying_honest_load_rarely_charges_a_common_error_to_the_best_protocol` and `members_that_slow_each_robust_protocol_in_turn_cannot_make_it_thrash` bound the cost. No earlier test of poisoning or thrashing changed.
+
+**Limits.** A trial that is slow at an equal load still clears a protocol. That needs members who can slow the other protocol at will, as one can if the consortium allows only `cheapbft` and `sbft`.
+A robust protocol is charged with nothing while the links are over 40% busy, since the batches may then cause its error.

@@ -41,16 +41,34 @@ needs f + 1 reporters outside theirs. `false_reports_and_a_slow_link_do_not_prot
 
 **Cost.** f liars and one slow link can move the leader twice in 128 epochs instead of once, and each further f + 1 members with slow links once more. `explain` shows at most 50 ms for a leader within the limit.
 
-**What stays.** After false reports, a leader within the limit or within 50 ms still stays for up to 128 epochs. So does a slower one, if its own reporters have
-used up their back-offs, as after a series of faulty leaders. The learner sees only reports, and f liars and one slow link send the same ones about every correct leader. So
-any rule that replaces such a leader within k epochs lets them replace a correct one every k epochs.
+### A leader that slows the banks (rules version 6)
 
-`leader_that_f_plus_one_members_report_late_is_replaced_soon_after_false_reports` demands k = 10, and is expected to fail. On the same reports,
-`leader_that_f_plus_one_members_report_late_is_replaced_but_reports_cannot_churn_leaders` allows five leaders in 500 epochs. With a back-off of
-at most eight epochs, the first passed and the second had 64 leaders.
+After false reports, a leader within the limit or within 50 ms still stayed for up to 128 epochs. By `leader_delay` alone that cannot be helped: f liars and one slow link send the same reports about every correct leader.
+So any rule on that field which replaces such a leader within k epochs lets them replace a correct one every k epochs. With a back-off of at most eight epochs, the test of churn had 64 leaders instead of five.
 
-Rules version 6 changes nothing here. Two more designs were considered and not built. One refunds the back-off if the successor is not reported for k epochs, but the liars then pause for k epochs.
-The other lets a quorum of reports bypass the back-off, but faulty lanes make a quorum report any correct leader.
+**Fix.** The reports also have each member's own median latency, which a faulty lane does not raise, and a slow leader does. With `replaces_slowing_leaders` the learner keeps two baselines of it for each member.
+A member is slowed after three samples that exceed both by an eighth. f + 1 reports of a delay then replace the leader despite the back-off if a majority is slowed, or f + 1 members outside back-offs of their own.
+Such replacements are at least 10 epochs apart.
+
+| Other design | Why not |
+|---|---|
+| Refund the back-off if the successor is not reported for k epochs | The liars pause for k epochs. Not built. |
+| Let a quorum of reports bypass the back-off | Faulty lanes make a quorum report any correct leader. Not built. |
+| One baseline, of the median over all members | Liars move that median between the nearest and the farthest sites. Not built. |
+| Only the measured latency, or only its ratio to the replay | The first rises with each leader's site, so that one replacement causes the next. False links change the second. Not built. |
+| The replay as the baseline | Real hosts are far above it, so a busy cluster would change its leader every 10 epochs for good. Not built. |
+
+In the simulator, with the back-off used up, a leader that adds 35 ms to 105 stayed for the remaining 16 or more epochs under version 5, and goes within 5 under version 6. In the learner's test it is 128 against 4.
+
+**Cost.** 18 bytes of state for each member. Members that really slow most banks, and make leaders look late, can move the leader once in 10 epochs; so can an honest slowdown, until it is the baseline.
+f liars and one slow link can move it once more in 128 epochs.
+
+**Tests.** `late_leaders.rs` in the learner's and the simulator's tests. The former expected failure demanded a replacement on the very reports for which
+`leader_that_f_plus_one_members_report_late_is_replaced_but_reports_cannot_churn_leaders` forbids one. Its successor keeps the name, gives the slow leader its effect on the latency, and demands 4 epochs instead of 10.
+No test of churn changed.
+
+**What stays.** A leader that slows f + 1 to 15 of 31 banks stays for up to 128 epochs once those have used up their back-offs, since f liars and a few slow links report the same.
+`leader_that_slows_a_minority_again_is_replaced_soon` is expected to fail. A slowdown that has lasted for about 100 epochs under other leaders, or saturated links or CPUs, also hides a slow leader.
 
 A leader that is late for at most f members stays for good. Their reports are those of f liars, who must not be able to move a leader at will.
 

@@ -20,6 +20,7 @@ mod policies;
 mod ranking;
 mod replay;
 mod reports;
+mod slowdowns;
 mod statistics;
 mod tuning;
 mod uplink;

@@ -1,6 +1,7 @@
 //! Each member's record as a leader and a voter, and the leader order that follows from it.
 
 use std::cmp::Reverse;
+use std::io;
 use std::ops::RangeInclusive;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +14,7 @@ use crate::arm::Arm;
 use crate::conditions::Conditions;
 use crate::replay::Replay;
 use crate::reports::{MAX_DELAY_US, MAX_EXPLAINED_EXCESS_US, ReportTable};
+use crate::slowdowns::Slowdowns;
 use crate::statistics::{Random, compute_median};
 
 /// Each failure doubles the next exclusion.
@@ -25,13 +27,17 @@ const FAILURE_DECAY_EPOCHS: Epoch = 8_192;
 const REPLACEMENT_DECAY_EPOCHS: Epoch = 256;
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
-struct EpochBackoff {
+pub(crate) struct EpochBackoff {
     failure_count: u8,
     ends_in: Epoch,
 }
 
 impl EpochBackoff {
-    fn record_failure(&mut self, epoch: Epoch, epoch_counts: RangeInclusive<Epoch>) {
+    pub fn is_active(&self, epoch: Epoch) -> bool {
+        self.ends_in > epoch
+    }
+
+    pub fn record_failure(&mut self, epoch: Epoch, epoch_counts: RangeInclusive<Epoch>) {
         let epoch_count = epoch_counts.start() << self.failure_count;
         self.ends_in = epoch.saturating_add(epoch_count);
         self.failure_count += u8::from(epoch_count < *epoch_counts.end());
@@ -45,13 +51,38 @@ impl EpochBackoff {
 }
 
 /// Limits the replacements of late leaders.
-#[derive(Debug, Clone, Default, BorshSerialize, BorshDeserialize)]
+#[derive(Debug, Clone, Default)]
 struct ReplacementBackoffs {
     common: EpochBackoff,
     /// For delays that faulty members cannot impose on a correct leader. They can
     /// use up `common` in that way, and then lead slowly themselves. Each reporter has its own, so f false
     /// reports and one slow link suspend no other member's reports.
     unexplained: Option<Vec<EpochBackoff>>,
+    /// Only [`wulan_types::Rules::replaces_slowing_leaders`] creates it.
+    slowdowns: Option<Slowdowns>,
+}
+
+/// One byte holds the tags of both options, so a state without `slowdowns` has the bytes of rules version 5.
+impl BorshSerialize for ReplacementBackoffs {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let tags = u8::from(self.unexplained.is_some()) | u8::from(self.slowdowns.is_some()) << 1;
+        (self.common, tags).serialize(writer)?;
+        self.unexplained.iter().try_for_each(|backoffs| backoffs.serialize(writer))?;
+        self.slowdowns.iter().try_for_each(|slowdowns| slowdowns.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for ReplacementBackoffs {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (common, tags) = <(EpochBackoff, u8)>::deserialize_reader(reader)?;
+        if tags > 3 {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "option tags exceed 3"));
+        }
+        let unexplained = (tags & 1 != 0).then(|| Vec::deserialize_reader(reader)).transpose()?;
+        let slowdowns =
+            (tags & 2 != 0).then(|| Slowdowns::deserialize_reader(reader)).transpose()?;
+        Ok(Self { common, unexplained, slowdowns })
+    }
 }
 
 #[derive(Debug, Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
@@ -176,8 +207,10 @@ impl MemberRecords {
         configuration: &EpochConfiguration,
     ) -> Option<LeaderDelay> {
         let (epoch, leader) = (configuration.epoch, configuration.leader_order[0]);
-        let ReplacementBackoffs { common, unexplained } = &mut self.replacement_backoffs;
-        for backoff in [&mut *common].into_iter().chain(unexplained.iter_mut().flatten()) {
+        let ReplacementBackoffs { common, unexplained, slowdowns } = &mut self.replacement_backoffs;
+        let member_backoffs = (unexplained.iter_mut().flatten())
+            .chain(slowdowns.iter_mut().flat_map(Slowdowns::iterate_backoffs));
+        for backoff in member_backoffs.chain([&mut *common]) {
             backoff.decay_failure_count(epoch, REPLACEMENT_DECAY_EPOCHS);
         }
         let mut delays: Vec<_> = (table.iterate_reports())
@@ -201,15 +234,25 @@ impl MemberRecords {
         };
         backoffs.retain(|backoff| backoff.ends_in <= epoch);
         let record = &mut self.records[usize::from(leader)];
-        (backoffs.len() >= required_count && record.replaced_until <= epoch).then(|| {
-            wulan_types::mark_coverage("late_leader_is_replaced", true);
+        if record.replaced_until > epoch {
+            return None;
+        }
+        if backoffs.len() >= required_count {
             for backoff in backoffs {
                 backoff.record_failure(epoch, REPLACEMENT_EPOCHS);
             }
-            (record.replaced_until, record.late_until) =
-                (epoch + 2, epoch + EXCLUSION_EPOCHS.start());
-            delay
-        })
+        } else if !slowdowns.as_mut()?.take_replacement(epoch, REPLACEMENT_EPOCHS) {
+            return None;
+        }
+        wulan_types::mark_coverage("late_leader_is_replaced", true);
+        (record.replaced_until, record.late_until) = (epoch + 2, epoch + EXCLUSION_EPOCHS.start());
+        Some(delay)
+    }
+
+    /// Creates the record of slowdowns on first use.
+    pub fn get_slowdowns_mut(&mut self) -> &mut Slowdowns {
+        let replica_count = self.records.len();
+        self.replacement_backoffs.slowdowns.get_or_insert_with(|| Slowdowns::new(replica_count))
     }
 
     /// Takes from each reported vote lag the part that the links explain. `replay` has no voter delays.

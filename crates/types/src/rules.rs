@@ -38,8 +38,10 @@ pub struct Rules {
     /// A barred admin key needs its approver to enrol the settlement agent again, and cannot be
     /// its own approver.
     pub enforces_second_key: bool,
-    /// A trial at a higher load does not acquit a slow protocol, even a robust one.
+    /// An error that other protocols have had only at higher loads does not acquit a slow protocol.
     pub discounts_loaded_trials: bool,
+    /// A late leader that raises the members' latency is replaced, although reports have used up the back-off.
+    pub replaces_slowing_leaders: bool,
     /// A new time zone moves the close of an open business day whose date has not begun.
     pub moves_close_with_zone: bool,
     /// The intact blocks of a segment with an excluded one still need an archive.
@@ -60,6 +62,7 @@ impl Rules {
             expires_used_approvals: has_version_6,
             enforces_second_key: has_version_6,
             discounts_loaded_trials: has_version_6,
+            replaces_slowing_leaders: has_version_6,
             moves_close_with_zone: has_version_6,
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,

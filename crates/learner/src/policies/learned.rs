@@ -45,7 +45,7 @@ impl LearnedPolicy {
     /// An arm without a residual takes the part of a robust arm's that it cannot avoid.
     fn estimate_residual(&self, running: Arm, arm: Arm, conditions: &Conditions) -> i64 {
         let get_residual = |arm: Arm| {
-            self.residuals.get_residual(Subject::Protocol(arm.protocol), conditions.requests_per_s)
+            self.residuals.get_protocol_residual(arm.protocol, conditions.requests_per_s)
         };
         let inherit_residual = |other: Arm| {
             if conditions.cpu_permille >= BUSY_PERMILLE {

@@ -3,7 +3,8 @@
 //! The *error* of an epoch is the terminals' wait minus the replayed latency. An error that lasts
 //! becomes the *residual* of the running subject, and so may cause a switch. The part that the next
 //! subject has too is *common*, and enters no score. The rest holds once the first subject has shown it
-//! again, since the cause may have ended by itself.
+//! again, since the cause may have ended by itself. An error is not common at loads at which only one
+//! protocol has had it.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,6 +18,9 @@ use crate::network::Network;
 const WINDOW_LENGTH: usize = 3;
 const CONFIRMED_LIFETIME_US: Micros = 256 * SECOND;
 const UNCONFIRMED_LIFETIME_US: Micros = 8 * SECOND;
+/// A protocol is charged with the common error for this long if it has had it at a load that is this
+/// fraction below any other protocol's. Honest loads vary too, so a small difference counts briefly.
+const LOAD_DIFFERENCES: [(Micros, u32); 2] = [(32 * SECOND, 16), (CONFIRMED_LIFETIME_US, 3)];
 /// Faulty members can choose each epoch's load. Each request a second explains this much of a
 /// difference between two subjects, so they can neither frame one nor hide a slow one.
 const LOAD_COST_US: i64 = 2;
@@ -34,6 +38,8 @@ const MAX_CONTEXT_COUNT: usize = 8;
 pub(super) enum Subject {
     Protocol(ProtocolKind),
     Leader(ReplicaId),
+    /// A protocol's share of the common error. Its evidence is [`Evidence::Observed`].
+    CommonError(ProtocolKind),
 }
 
 /// How many samples make an error the subject's residual.
@@ -58,13 +64,6 @@ pub(super) struct Sample {
     pub requests_per_s: u32,
 }
 
-impl Sample {
-    /// Returns whether the added load alone may explain an error that `other` has too.
-    fn has_higher_load(&self, other: &Self) -> bool {
-        self.requests_per_s / 3 * 2 > other.requests_per_s.max(MIN_SPOILING_RATE)
-    }
-}
-
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 enum Evidence {
     /// Only the subject has run. This was its sample with the least error.
@@ -73,6 +72,9 @@ enum Evidence {
     Compared { bonus_us: i64 },
     /// Once it has expired, one sample renews it.
     Confirmed { min_requests_per_s: u32 },
+    /// The peak load of the latest window with an error, and the least mean load of any such
+    /// window. They outlast the residual.
+    Observed { peak_per_s: u32, mean_per_s: u32 },
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -113,8 +115,17 @@ impl Residuals {
             self.window.clear();
         }
         self.context.residuals.retain(|_, residual| {
-            now < residual.expires_at || matches!(residual.evidence, Evidence::Confirmed { .. })
+            now < residual.expires_at
+                || matches!(
+                    residual.evidence,
+                    Evidence::Confirmed { .. } | Evidence::Observed { .. }
+                )
         });
+    }
+
+    pub fn get_protocol_residual(&self, protocol: ProtocolKind, requests_per_s: u32) -> i64 {
+        self.get_residual(Subject::Protocol(protocol), requests_per_s)
+            + self.get_residual(Subject::CommonError(protocol), requests_per_s)
     }
 
     pub fn get_residual(&self, subject: Subject, requests_per_s: u32) -> i64 {
@@ -123,6 +134,27 @@ impl Residuals {
             Evidence::Compared { bonus_us } => -bonus_us,
             Evidence::Confirmed { min_requests_per_s } if requests_per_s < min_requests_per_s => 0,
             Evidence::Measured(_) | Evidence::Confirmed { .. } => own.value_us,
+            Evidence::Observed { peak_per_s, .. } => {
+                let age_us = CONFIRMED_LIFETIME_US.saturating_sub(own.expires_at - self.now);
+                let is_charged = requests_per_s >= peak_per_s / 2
+                    && self.has_lowest_load(subject, peak_per_s, age_us);
+                own.value_us * i64::from(is_charged)
+            }
+        })
+    }
+
+    /// Returns whether others than `subject` have had an error, but all of them only above
+    /// `requests_per_s`. Near the capacity, a little more load suffices to cause it.
+    fn has_lowest_load(&self, subject: Subject, requests_per_s: u32, age_us: Micros) -> bool {
+        let others = self.context.residuals.iter().filter(|(other, _)| **other != subject);
+        let loads = others.filter_map(|(_, residual)| match residual.evidence {
+            Evidence::Observed { mean_per_s, .. } => Some(mean_per_s),
+            _ => None,
+        });
+        let Some(other_per_s) = loads.min() else { return false };
+        LOAD_DIFFERENCES.into_iter().any(|(lifetime_us, divisor)| {
+            age_us < lifetime_us
+                && other_per_s - other_per_s / divisor > requests_per_s.max(MIN_SPOILING_RATE)
         })
     }
 
@@ -141,9 +173,6 @@ impl Residuals {
     }
 
     pub fn record_sample(&mut self, sample: Sample, rules: Rules) {
-        if rules.discounts_loaded_trials {
-            self.adjust_common_error(sample);
-        }
         self.window.retain(|own| own.subject == sample.subject);
         self.window.truncate(WINDOW_LENGTH - 1);
         self.window.push_front(sample);
@@ -153,19 +182,46 @@ impl Residuals {
         self.common_us = (self.common_us - self.common_us / COMMON_DECAY_DIVISOR).min(highest_us);
         self.compare_other_subjects(least, rules);
         self.update_residual(sample, least);
+        if rules.discounts_loaded_trials {
+            self.record_error_load(least);
+        }
     }
 
-    /// An error that outlasts a switch only with a higher load is common only at that load. So it
-    /// neither acquits the subject that has it at the lower load, nor charges the other one.
-    fn adjust_common_error(&mut self, sample: Sample) {
-        let previous = self.window.front().filter(|own| own.subject != sample.subject);
-        match previous.filter(|own| !own.is_speculative) {
-            Some(previous) if sample.has_higher_load(previous) => {
-                self.common_us = self.common_us.max(previous.error_us);
-            }
-            Some(previous) if previous.has_higher_load(&sample) => self.common_us = 0,
-            _ => {}
+    /// Records the lowest load at which the running protocol has had a lasting error.
+    fn record_error_load(&mut self, least: Sample) {
+        let Subject::Protocol(protocol) = least.subject else { return };
+        if self.window.len() < WINDOW_LENGTH {
+            return;
         }
+        let loads = self.window.iter().map(|own| own.requests_per_s);
+        let peak_per_s = loads.clone().max().unwrap_or(0);
+        let mut mean_per_s = loads.map(|load| load / WINDOW_LENGTH as u32).sum::<u32>();
+        let (residuals, now) = (&mut self.context.residuals, self.now);
+        let subject = Subject::CommonError(protocol);
+        if self.common_us.max(least.error_us) <= least.tolerance_us {
+            // The error has ended. Another protocol's charge runs out, since it may still have it.
+            residuals.retain(|_, own| match own.evidence {
+                Evidence::Observed { .. } => now < own.expires_at,
+                _ => true,
+            });
+            residuals.entry(subject).and_modify(|own| own.value_us = 0);
+        }
+        if least.error_us <= least.tolerance_us {
+            return;
+        }
+        if let Some(Evidence::Observed { mean_per_s: earlier_per_s, .. }) =
+            residuals.get(&subject).map(|own| own.evidence)
+        {
+            mean_per_s = mean_per_s.min(earlier_per_s);
+        }
+        let is_charged =
+            least.attribution != Attribution::Withheld && self.common_us > least.tolerance_us;
+        let residual = Residual {
+            value_us: least.error_us.min(self.common_us) * i64::from(is_charged),
+            evidence: Evidence::Observed { peak_per_s, mean_per_s },
+            expires_at: now.saturating_add(CONFIRMED_LIFETIME_US),
+        };
+        residuals.insert(subject, residual);
     }
 
     /// Splits each other subject's measured error into its residual and the common error. The first
@@ -176,15 +232,14 @@ impl Residuals {
             let added_per_s = (other.requests_per_s / 8 * 7).saturating_sub(least.requests_per_s);
             let explained_us = least.error_us + LOAD_COST_US * i64::from(added_per_s);
             // One member can slow a speculative subject, and the next one by its load.
-            let is_spoiled = (other.is_speculative || rules.discounts_loaded_trials)
-                && least.has_higher_load(&other);
+            let is_spoiled = !rules.discounts_loaded_trials
+                && other.is_speculative
+                && least.requests_per_s / 3 * 2 > other.requests_per_s.max(MIN_SPOILING_RATE);
             let value_us = (other.error_us - explained_us * i64::from(!is_spoiled)).max(0);
             if other.subject != least.subject
                 && (value_us > other.tolerance_us || self.window.len() == WINDOW_LENGTH)
             {
-                if !is_spoiled || other.is_speculative {
-                    self.common_us = other.error_us - value_us;
-                }
+                self.common_us = other.error_us - value_us;
                 let bonus_us = other.wait_us * RETURN_BONUS_PERCENT / 100;
                 let expires_at = self.now.saturating_add(CONFIRMED_LIFETIME_US);
                 *residual =

@@ -39,6 +39,11 @@ const DELAY_IN_TRIALS: LoadStrategy =
     |_, run_length| if run_length == 0 { SLOWING_RATE } else { 2_000 };
 const SIMILAR_RATE_IN_TRIALS: LoadStrategy =
     |_, run_length| if run_length == 0 { SLOWING_RATE } else { SLOWING_RATE * 3 / 4 };
+const NEAR_RATE_IN_TRIALS: LoadStrategy =
+    |_, run_length| if run_length == 0 { SLOWING_RATE } else { SLOWING_RATE * 9 / 10 };
+/// The load is equal in every comparison that follows a switch.
+const NEAR_RATE_IN_AND_AFTER_TRIALS: LoadStrategy =
+    |_, run_length| if run_length <= 4 { SLOWING_RATE } else { SLOWING_RATE * 9 / 10 };
 
 fn create_fixture(allowed_protocols: &[ProtocolKind], version: RulesVersion) -> Fixture {
     let network = Network::Uniform { round_trip_ms: 60 };
@@ -135,11 +140,35 @@ fn load_that_slows_only_trials_cannot_keep_a_slow_robust_protocol() {
     );
 }
 
-/// Known issue: `journal/bugs/b245-load-during-trials.md`.
 #[test]
-#[should_panic(expected = "the slow protocol stays")]
 fn slightly_higher_load_in_trials_cannot_keep_a_slow_robust_protocol() {
     assert_slow_protocol_ends(&[Zyzzyva, Pbft], SIMILAR_RATE_IN_TRIALS, 30);
+    for get_load in [NEAR_RATE_IN_TRIALS, NEAR_RATE_IN_AND_AFTER_TRIALS] {
+        for allowed_protocols in [&[Zyzzyva, Pbft][..], &[Leaderless, Zyzzyva], &[Sbft, HotStuff2]]
+        {
+            let [released_count, slow_epoch_count] =
+                [5, 6].map(|version| count_slow_epochs(allowed_protocols, get_load, version, 160));
+            assert!(
+                released_count > 150 && slow_epoch_count <= 30,
+                "{released_count} and {slow_epoch_count} epochs with {allowed_protocols:?}"
+            );
+        }
+    }
+}
+
+/// Every protocol is slow, and the load of each epoch is up to 30% from its mean.
+#[test]
+fn varying_honest_load_rarely_charges_a_common_error_to_the_best_protocol() {
+    for allowed_protocols in [&[Zyzzyva, Pbft][..], &[Leaderless, Zyzzyva, Pbft]] {
+        let mut fixture = create_fixture(allowed_protocols, LATEST_RULES_VERSION);
+        fixture.get_overhead_us = |_| 300_000;
+        let other_epochs = (0..1_000_u64).filter(|epoch| {
+            fixture.requests_per_s = 5_600 + 19 * u64::from(hash_value("load", epoch).0[0]);
+            fixture.run_epochs(1)[0].protocol != allowed_protocols[0]
+        });
+        let other_count = other_epochs.count();
+        assert!(other_count <= 150, "other_count is {other_count} with {allowed_protocols:?}");
+    }
 }
 
 /// For 30 epochs the members' load slows every protocol, and it is higher in the trials.

@@ -36,7 +36,7 @@ fn golden_vectors_hold_with_and_without_restores() {
     let policies = [Policy::Learned, Policy::Forest, Policy::Fixed(ProtocolKind::Sbft)];
     for (version, expected) in [
         (5, ["264276c2e2965593", "28e53a1d71fdd8da", "08e2be93ec58e35e"]),
-        (6, ["9e8a22ee717aa699", "3e74246b6821ef3f", "eb101516e5311b25"]),
+        (6, ["cc3148b04ad76bad", "a46ea473e371cb19", "a7dc9590648294fe"]),
     ] {
         for is_restored in [false, true] {
             let digests = policies.map(|policy| run_golden_history(policy, version, is_restored));

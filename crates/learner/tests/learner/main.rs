@@ -8,6 +8,7 @@ mod audit;
 mod comparisons;
 mod determinism;
 mod fixture;
+mod late_leaders;
 mod learned;
 mod monitor;
 mod shared_rules;

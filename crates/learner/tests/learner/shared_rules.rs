@@ -284,16 +284,6 @@ fn members_that_are_slow_only_while_they_lead_cannot_make_the_leader_thrash() {
 }
 
 #[test]
-#[should_panic(expected = "the late leader stays")] // journal/bugs/k30-bounded-slowdowns.md
-fn leader_that_f_plus_one_members_report_late_is_replaced_soon_after_false_reports() {
-    let mut fixture = Fixture::new(PBFT, NEAR);
-    (0..150).for_each(|_| _ = report_late_leader(&mut fixture, 11));
-    let leader = fixture.get_leader();
-    let is_replaced = (0..10).any(|_| report_late_leader(&mut fixture, 11) != leader);
-    assert!(is_replaced, "the late leader stays");
-}
-
-#[test]
 fn delays_that_faulty_lanes_explain_do_not_protect_a_leader_beyond_the_limit() {
     let mut fixture = Fixture::new(PBFT, NEAR);
     (0..150).for_each(|_| _ = report_late_leader(&mut fixture, 11));
