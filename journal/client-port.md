@@ -50,7 +50,7 @@ A receipt of a block with 4,096 entries takes 1,327 bytes, of which 726 are sign
 | Limit | Value | Beyond it |
 |---|---|---|
 | Unverified signatures of one connection, approvals included | 1,024, or 64 before it has shown an enrolled key | Reading pauses |
-| Requests that await verification or the core thread | 8 MiB in each queue | `busy` |
+| Requests that await verification or the core thread | 8 MiB in each queue. That of the verifier has 16 MiB, and at most half for one bank. | `busy` |
 | Shards of queued requests | 128 MiB | They are computed again for the batch |
 | Partly received messages over 4 KiB | 64 MiB for connections that have shown an enrolled key, and as much for the rest | The connection with the oldest one closes |
 

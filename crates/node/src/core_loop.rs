@@ -87,6 +87,9 @@ impl Outputs {
                 Action::Reply { connection, message } => {
                     replies.push(Reply::Message { connection, message });
                 }
+                Action::AssignBank { connection, bank } => {
+                    replies.push(Reply::Bank { connection, bank });
+                }
                 Action::AssignConnection { connection, reader } => {
                     replies.push(Reply::Assignment { connection, reader });
                 }

@@ -86,6 +86,11 @@ pub enum Action {
         connection: ConnectionId,
         message: ServerMessage,
     },
+    /// `connection` has brought a new request of `bank`, whose share of the verifier it then uses.
+    AssignBank {
+        connection: ConnectionId,
+        bank: wulan_types::BankId,
+    },
     /// The unsent replies of `connection` count against `reader` from now on.
     AssignConnection {
         connection: ConnectionId,

@@ -524,6 +524,7 @@ impl Cluster {
             }
             Action::CancelVerification(_)
             | Action::SetAdmission(_)
+            | Action::AssignBank { .. }
             | Action::AssignConnection { .. }
             | Action::SetKeyTable(_)
             | Action::SetCommittee(_)

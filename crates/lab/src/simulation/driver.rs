@@ -188,7 +188,7 @@ fn perform_action(
             .process
             .iter_mut()
             .for_each(|own| own.committee = committee.clone()),
-        Action::SetRoster(_) | Action::AssignConnection { .. } => {}
+        Action::SetRoster(_) | Action::AssignBank { .. } | Action::AssignConnection { .. } => {}
         Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
         Action::Run(job) => {
             let cpu = &mut world.machines[index].cpu;

@@ -292,6 +292,9 @@ impl SessionRegistry {
             Reply::Message { connection, message } => {
                 self.push_deliveries([(connection, Delivery::Message(message))]);
             }
+            Reply::Bank { connection, bank } => {
+                self.table.lock().find_session(connection).inspect(|own| _ = own.bank.set(bank));
+            }
             Reply::Assignment { connection, reader } => {
                 self.table.lock().find_session(connection).inspect(|own| own.set_reader(reader));
             }

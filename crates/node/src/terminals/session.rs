@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use wulan_replica::{ConnectionId, PortMonitor, Reader};
-use wulan_types::{Digest, Micros, QueryAnswer, Refusal, ServerMessage};
+use wulan_types::{BankId, Digest, Micros, QueryAnswer, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
 use super::delivery::Delivery;
@@ -43,6 +43,8 @@ struct Outbox {
 
 pub(crate) struct Session {
     pub id: ConnectionId,
+    /// That of its first request or query that was no repeat.
+    pub bank: OnceLock<BankId>,
     /// The driver's time of the latest reply that [proves an enrolled key](Self::proves_enrolment),
     /// or zero before the first.
     pub served_at: AtomicU64,
@@ -74,6 +76,7 @@ impl Session {
     ) -> Arc<Self> {
         Arc::new(Self {
             id,
+            bank: OnceLock::new(),
             served_at: AtomicU64::new(0),
             stream_used_at: AtomicU64::new(0),
             next_notice_at: Micros::MAX.into(),
@@ -175,6 +178,9 @@ impl Session {
     }
 
     pub(super) fn set_reader(&self, reader: Reader) {
+        if !reader.is_repeat {
+            _ = self.bank.set(reader.bank);
+        }
         self.outbox.lock().reader = Some(reader);
     }
 

@@ -128,3 +128,32 @@ fn peers_keep_their_share_of_a_slow_iteration() {
         assert!(2 * peer_count as u64 * peer_slice >= terminal_slice, "{peer_slice} of {duration}");
     }
 }
+
+#[test]
+fn flood_of_one_bank_neither_fills_the_verifier_nor_delays_another_bank() {
+    let fixture = Fixture::new();
+    let sessions = crate::SessionRegistry::new(
+        &Default::default(),
+        fixture.cluster.committee.cluster_id,
+        fixture.verifier.clone(),
+        fixture.activity.clone(),
+        Clock::new(),
+    );
+    let sessions = sessions.unwrap();
+    let [flooder, other] = [0, 1].map(|bank| {
+        let registration = sessions.register_connection();
+        let connection = registration.session.id;
+        registration.session.served_at.store(1, std::sync::atomic::Ordering::Relaxed);
+        sessions.deliver_reply(crate::terminals::Reply::Bank { connection, bank: BankId(bank) });
+        registration
+    });
+    let message = ClientMessage::Request(fixture.sign_request(1, 100_000));
+    (0..200)
+        .for_each(|_| fixture.verifier.submit_terminal_message(&flooder.session, message.clone()));
+    fixture.verifier.submit_terminal_message(&other.session, message);
+    let refusal_counts = [&flooder, &other].map(|own| own.session.take_refusal_count());
+    assert!(refusal_counts[0] > 100 && refusal_counts[1] == 0, "{refusal_counts:?}");
+    fixture.verifier.start_workers(1).unwrap();
+    let is_other = |event: &Event| matches!(event, Event::Request { connection, .. } if *connection == other.session.id);
+    assert!(fixture.wait_for_events(2)[..2].iter().any(is_other));
+}

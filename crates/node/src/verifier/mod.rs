@@ -112,7 +112,8 @@ impl Verifier {
         let signature_count = work.get_signature_count();
         session.start_verification(signature_count);
         self.trace_work(Milestone::Received, &work);
-        if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(work) {
+        let bank = session.bank.get().copied();
+        if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(bank, work) {
             session.finish_verification(signature_count, true);
             let digest = message.compute_digest(&self.committee.read().cluster_id);
             session.send_refusal(digest, Refusal::Busy);

@@ -8,14 +8,15 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
-use wulan_types::BatchId;
+use wulan_replica::FairQueue;
+use wulan_types::{BankId, BatchId};
 
 use super::MemberWork;
 use super::work::Work;
 use crate::pacing::Pacing;
 
-/// Bounds the wait where this replica's CPU is the limit.
-const TERMINAL_QUEUE_BYTES: usize = 8 * 1024 * 1024;
+/// Bounds the wait where this replica's CPU is the limit. One bank gets at most half of it.
+const TERMINAL_QUEUE_BYTES: usize = 16 * 1024 * 1024;
 /// A group takes 1 to 2 ms. Behind a backlog it is larger, and so cheaper for each signature.
 const GROUP_SIZE: usize = 256;
 const MAX_GROUP_SIZE: usize = 1_024;
@@ -28,9 +29,9 @@ const LARGE_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 struct State {
     /// Every lane's votes may wait for these, so they go first.
     member_works: VecDeque<Work>,
-    terminal_works: VecDeque<Work>,
+    /// The connections' banks get equally many signatures, so that one's flood delays no other.
+    terminal_works: FairQueue<Option<BankId>, Work>,
     signature_count: usize,
-    terminal_bytes: usize,
     /// Workers that are verifying a group.
     active_count: usize,
     /// Whether an inactive worker will wake for the next tick.
@@ -42,6 +43,13 @@ impl State {
     /// Returns how many queued signatures need a further worker.
     fn get_wakeup_count(&self) -> usize {
         if self.active_count == 0 && !self.has_timer { 1 } else { self.get_full_count() }
+    }
+
+    fn pop_terminal_work(&mut self) -> Option<Work> {
+        let bank = self.terminal_works.find_next_key()?;
+        let work = self.terminal_works.pop_front(bank)?;
+        self.terminal_works.charge_time(bank, work.get_signature_count() as u64);
+        Some(work)
     }
 
     fn get_full_count(&self) -> usize {
@@ -81,15 +89,14 @@ impl Pool {
         }
     }
 
-    /// Queues `work`, or returns it if the queue is full.
-    pub fn push_terminal_work(&self, work: Work) -> Option<Work> {
+    /// Queues `work`, or returns it if `bank` has its share of the queue.
+    pub fn push_terminal_work(&self, bank: Option<BankId>, work: Work) -> Option<Work> {
         let mut state = self.state.lock();
-        if state.terminal_bytes >= TERMINAL_QUEUE_BYTES {
+        if !state.terminal_works.has_space(bank, TERMINAL_QUEUE_BYTES) {
             return Some(work);
         }
-        state.terminal_bytes += work.get_terminal_bytes();
         state.signature_count += work.get_signature_count();
-        state.terminal_works.push_back(work);
+        state.terminal_works.push_back(bank, work.get_terminal_bytes(), work);
         self.wake_worker(state);
         None
     }
@@ -129,11 +136,9 @@ impl Pool {
             (state.signature_count / 2).min(MAX_GROUP_SIZE).max(state.get_wakeup_count());
         let mut signature_count = 0;
         while signature_count < group_size
-            && let Some(work) =
-                state.member_works.pop_front().or_else(|| state.terminal_works.pop_front())
+            && let Some(work) = state.member_works.pop_front().or_else(|| state.pop_terminal_work())
         {
             signature_count += work.get_signature_count();
-            state.terminal_bytes -= work.get_terminal_bytes();
             group.push(work);
         }
         state.signature_count -= signature_count;

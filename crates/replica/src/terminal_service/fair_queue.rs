@@ -22,7 +22,7 @@ impl<T> Default for Flow<T> {
 
 /// Start-time fair queueing: the next item is that of the key with the least charges. An idle key
 /// saves no credit, and its first item precedes the backlog of every key that has been charged.
-pub(super) struct FairQueue<K, T> {
+pub struct FairQueue<K, T> {
     flows: BTreeMap<K, Flow<T>>,
     total_size: usize,
     virtual_time: Micros,

@@ -24,6 +24,7 @@ use wulan_types::{
 };
 
 use self::execution_index::ExecutionIndex;
+pub use self::fair_queue::FairQueue;
 use self::feed_queue::FeedQueue;
 use self::query_queue::QueryQueue;
 use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
@@ -52,6 +53,7 @@ const RETRY_AGE: Micros = 100 * MILLISECOND;
 const RESUBMIT_DELAY: Micros = SECOND;
 /// Beyond this, a request that is in another lane's batch is ordered again at once.
 const MAX_DEFERRED_BYTES: usize = 64 << 20;
+const MAX_ASSIGNED_COUNT: usize = 1 << 16;
 /// Bounds the requests that are ordered twice because a peer claims to be idle.
 const MAX_IDLE_DEFERRED_COUNT: usize = 256;
 /// How far a terminal's permitted clock can be ahead of a healthy replica's.
@@ -85,6 +87,8 @@ struct PendingRequest {
 
 #[derive(Default)]
 pub(crate) struct TerminalService {
+    /// Only avoids repeats of [`Action::AssignBank`].
+    assigned_connections: foldhash::HashSet<ConnectionId>,
     pending: HashMap<Digest, PendingRequest>,
     /// The keys of `pending` by arrival, with their deadlines.
     arrivals: VecDeque<(Micros, Digest)>,
@@ -282,6 +286,9 @@ impl TerminalService {
             quotas.charge_signer(context, signer, || {
                 inputs.submit_request(mempool, now, bank, request)
             })?;
+            if can_execute {
+                self.assign_bank(context, connection, bank);
+            }
             if let Some(request) = idle_copy {
                 self.defer_request(now, request);
             }
@@ -307,6 +314,15 @@ impl TerminalService {
         );
         self.replace_copy(&digest, copy);
         Ok(is_needed)
+    }
+
+    fn assign_bank(&mut self, context: &mut Context, connection: ConnectionId, bank: BankId) {
+        if self.assigned_connections.len() >= MAX_ASSIGNED_COUNT {
+            self.assigned_connections.clear();
+        }
+        if self.assigned_connections.insert(connection) {
+            context.actions.push(Action::AssignBank { connection, bank });
+        }
     }
 
     /// Returns a copy of `request` if a block may refuse it only because ledger time lags.
