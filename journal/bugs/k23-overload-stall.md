@@ -34,4 +34,28 @@ In that second the verifier took up to twice the core thread's time. f09f054 had
 
 **The simulator shows such a stall** if execution is the limit. With seven members that each execute 14,000 requests a second, and a step from 4,200 to 142,500, no receipt came for 8.1 s.
 The lanes had admitted requests for seconds, and one block held 105,000 of them. Four similar runs had one to five consecutive seconds without a receipt. Whether the real stalls had this cause is unknown.
-`sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in virtual time, and is expected to fail.
+
+## An exhausted core thread (partly fixed)
+
+A trace of one lane's window in those runs showed three causes:
+
+- Execution runs on the core thread, so votes waited for it. The window took that time for the leader's, and grew. The other core was idle, so the CPU did not count as exhausted.
+- Large blocks arrived in bursts, which the rate of the last 500 ms took for seven times the capacity. So each large block admitted the next.
+- The allowance for recent forwards decayed once in each iteration, and so lasted for many seconds.
+
+**Fix.** After an iteration of over 100 ms with own requests pending, a window holds what executes within the target latency and 200 ms more, at the rate of the last 2 s. That limit doubles every 2 s. The allowance decays by time.
+
+In four seeds, with each simulated request standing for 20, the longest time without a receipt fell from 2.1 to 4.9 s, with only the allowance's change, to 0.9 to 1.3 s.
+
+| Earlier attempt | Result |
+|---|---|
+| Limit the window once a committed batch has waited 100 ms for its execution | No change: the wait precedes the commit |
+| Spread a block's bytes over the time since the previous one | No change: several blocks arrive at once |
+| No margin of 200 ms | A twofold overload of the executors saved 92% of their capacity instead of 97%, and failed its test |
+| Count only iterations of over 200 ms | Gaps of up to 3.1 s |
+| Lift the limit after 2 s, or double it every second | The full entry queues then make another block of up to 3 s |
+
+**Cost.** After a pause of its host for 100 ms, a lane follows a step of the load more slowly for some seconds, and the excess waits in the entry queue.
+
+**Tests.** `exhausted_core_thread_limits_the_blocks_of_a_tenfold_load`. `sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in every seed at a weight of 50, and is still expected to fail.
+There the least windows, which the simulator does not scale, alone hold 1.4 s of work. At any weight, what the lanes admit before the first slow iteration still makes one block of 1 to 2 s.

@@ -19,6 +19,8 @@ pub(crate) const MIN_QUEUE_MEMORY: usize = 64 * 1024;
 const BATCH_OVERHEAD_BYTES: usize = 1024;
 /// The bytes that cost about as much as one signature under the default rate limits.
 const SIGNATURE_WEIGHT: usize = 1024;
+/// A forward delays the requests of its target's own terminals by at most this.
+const FORWARD_DURATION: Micros = 50 * MILLISECOND;
 
 /// The lanes. The `cluster_` limits are divided evenly among them, and should be the same on
 /// all replicas.
@@ -94,6 +96,8 @@ pub(crate) struct Limits {
     pub peer_window: usize,
     /// The memory size of the requests that wait for a lane. Outstanding forwards may have as much again.
     pub entry_queue_memory: usize,
+    /// The weight of the requests that a lane at its request rate limit takes in `FORWARD_DURATION`.
+    pub forward_weight: usize,
     bytes_per_s: u64,
     requests_per_s: u64,
     min_batch_cost: Nanos,
@@ -103,6 +107,8 @@ impl Limits {
     pub fn new(config: &MempoolConfig, lane_count: usize) -> Self {
         let send_window = (config.cluster_window_bytes / lane_count).max(MAX_BATCH_BYTES);
         let bytes_per_s = config.cluster_bytes_per_s / lane_count as u64;
+        let requests_per_s = config.cluster_requests_per_s / lane_count as u64;
+        let forward_count = requests_per_s / (SECOND / FORWARD_DURATION);
         Self {
             batch_bytes: config.batch_bytes.clamp(1, MAX_PAYLOAD_BYTES),
             send_window,
@@ -111,7 +117,8 @@ impl Limits {
             peer_window: (bytes_per_s as usize / 2).max(MAX_RESPONSE_MEMORY),
             bytes_per_s,
             entry_queue_memory: (config.cluster_window_bytes / 4).max(MAX_BATCH_BYTES),
-            requests_per_s: config.cluster_requests_per_s / lane_count as u64,
+            forward_weight: (forward_count.max(1) as usize).saturating_mul(SIGNATURE_WEIGHT),
+            requests_per_s,
             min_batch_cost: compute_cost(1, config.lane_batches_per_s),
         }
     }
@@ -149,6 +156,11 @@ pub(crate) fn compute_request_memory(request: &Request) -> usize {
 /// Returns what a forwarded request counts against a grant.
 pub(crate) fn compute_request_weight(request: &Request) -> usize {
     compute_request_memory(request).max(request.count_signatures() * SIGNATURE_WEIGHT)
+}
+
+/// Returns what a request counts against its bank's turn in the entry queue. A typical one is one unit.
+pub(crate) fn count_request_units(request: &Request) -> usize {
+    (request.get_bytes().len() / SIGNATURE_WEIGHT).max(request.count_signatures())
 }
 
 /// Both forms have the memory size of the full one, which may replace the compact one at any time.

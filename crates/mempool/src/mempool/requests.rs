@@ -94,6 +94,11 @@ impl Mempool {
         self.router.set_lagging(is_lagging);
     }
 
+    /// Returns whether half of the lanes have queued in the last few seconds. No f members can claim that.
+    pub fn has_recently_queued(&self) -> bool {
+        self.router.has_recently_queued(self.context.now)
+    }
+
     /// Returns whether `request` is in an acked pending batch, so that a retry only has to wait.
     /// A false result is no proof of absence.
     pub fn holds_request(&self, request: &Request) -> bool {

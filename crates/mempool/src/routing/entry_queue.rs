@@ -9,7 +9,7 @@ use wulan_types::{
     ReplicaSet, Request, SECOND,
 };
 
-use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory};
+use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory, count_request_units};
 use crate::context::Context;
 use crate::rate::RateMeter;
 use crate::request_index::compute_fingerprint;
@@ -20,6 +20,7 @@ const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
 const PREDICTION_DELAY: Micros = 300 * MILLISECOND;
 /// The delay limit while members fail or return, which causes a backlog below capacity too.
 const OUTAGE_DELAY_PERCENT: u64 = 250;
+const BELOW_SHARE_FACTOR: u64 = 3;
 /// An overload ends after this long without a refusal.
 const OVERLOAD_TIMEOUT: Micros = 3 * SECOND;
 
@@ -81,6 +82,8 @@ struct BankQueue {
     memory_bytes: usize,
     dequeued_memory: RateMeter,
     overloaded_until: Micros,
+    /// The units by which its earlier turns have exceeded their quanta.
+    excess_count: usize,
 }
 
 impl BankQueue {
@@ -99,7 +102,7 @@ pub struct EntryQueue {
     banks: Vec<BankQueue>,
     /// The queues that have requests, in the order in which they are served.
     schedule: VecDeque<QueueId>,
-    /// How many requests of the first scheduled bank have been served in this round.
+    /// How many units of the first scheduled bank have been served in this round.
     served_count: usize,
     /// The queued requests that have not executed through another replica meanwhile.
     unexecuted: HashSet<u64>,
@@ -184,34 +187,67 @@ impl EntryQueue {
     /// Returns the next request that still needs a lane, and its bank.
     pub fn pop_request(&mut self, context: &Context) -> Option<(BankId, Request)> {
         loop {
-            let bank = self.schedule.front()?.bank;
-            let request = self.pop_scheduled(context)?;
+            let (bank, request) = self.pop_scheduled(context)?;
             if self.unexecuted.remove(&compute_fingerprint(&request)) {
                 return Some((bank, request));
             }
         }
     }
 
-    /// Serves the banks in weighted round robin: n requests of the own bank for one of each other.
-    /// A bank whose terminals have spread over all replicas then gets one lane's worth too.
-    /// Another n go to the longest queues that are not overloaded, so that a backlog delays all alike.
-    fn pop_scheduled(&mut self, context: &Context) -> Option<Request> {
-        let id = *self.schedule.front()?;
+    fn get_weight(&self, context: &Context, id: QueueId) -> usize {
+        if id.bank == context.keyring.get_own_bank() { self.banks.len() / 2 } else { 1 }
+    }
+
+    /// Returns whether an overloaded queue has recently got far more than `id`, for its weight. The
+    /// wait of `id` then comes from that one's large requests, and ends with them.
+    fn is_below_share(&self, context: &Context, id: QueueId) -> bool {
+        let get_share = |id: QueueId| {
+            let rate = self.banks[id.get_index()].dequeued_memory.get_rate(context.now);
+            rate / self.get_weight(context, id) as u64
+        };
+        self.schedule.iter().any(|&other| {
+            context.progress.get_time() < self.banks[other.get_index()].overloaded_until
+                && get_share(other) / BELOW_SHARE_FACTOR > get_share(id)
+        })
+    }
+
+    /// Weights the round robin: n units of the own bank for one of each other. A bank whose terminals
+    /// have spread over all replicas then gets one lane's worth too. Another n go to the longest
+    /// queues that are not overloaded, so that a backlog delays all alike.
+    fn get_quantum(&self, context: &Context, id: QueueId) -> usize {
         let (queue, bank_count) = (&self.banks[id.get_index()], self.banks.len() / 2);
-        let is_own = id.bank == context.keyring.get_own_bank();
-        let mut quantum = if is_own { bank_count } else { 1 };
-        if context.progress.get_time() >= queue.overloaded_until {
-            quantum += bank_count * queue.memory_bytes / self.memory_bytes;
+        let quantum = self.get_weight(context, id);
+        match context.progress.get_time() >= queue.overloaded_until {
+            true => quantum + bank_count * queue.memory_bytes / self.memory_bytes,
+            false => quantum,
         }
-        self.served_count += 1;
+    }
+
+    /// Serves the banks in deficit round robin, so that a large request uses up several turns.
+    fn pop_scheduled(&mut self, context: &Context) -> Option<(BankId, Request)> {
+        let (id, quantum) = loop {
+            let id = *self.schedule.front()?;
+            let quantum = self.get_quantum(context, id);
+            let excess_count = &mut self.banks[id.get_index()].excess_count;
+            if *excess_count < quantum {
+                self.served_count += std::mem::take(excess_count);
+                break (id, quantum);
+            }
+            *excess_count -= quantum;
+            self.schedule.rotate_left(1);
+        };
+        let queue = &mut self.banks[id.get_index()];
+        let unit_count = count_request_units(&queue.requests.front()?.request);
+        self.served_count += unit_count;
         if self.served_count >= quantum {
-            self.served_count = 0;
+            queue.excess_count =
+                (std::mem::take(&mut self.served_count) - quantum).min(unit_count - 1);
             self.schedule.rotate_left(1);
         }
         let request = self.remove_oldest(id)?;
         let memory_bytes = compute_request_memory(&request) as u64;
         self.banks[id.get_index()].dequeued_memory.add_amount(context.now, memory_bytes);
-        Some(request)
+        Some((id.bank, request))
     }
 
     fn remove_oldest(&mut self, id: QueueId) -> Option<Request> {
@@ -263,17 +299,18 @@ impl EntryQueue {
                     expired.push(request.digest);
                 }
             }
-            let queue = &mut self.banks[index];
+            let queue = &self.banks[index];
             let is_overloaded = time < queue.overloaded_until
                 || (!has_outage
                     && queue.cost > min_cost
                     && queue.get_oldest_age(time).min(context.progress.get_time_since_stall())
                         > PREDICTION_DELAY
                     && queue.is_longer_than(context.now, max_delay));
-            let is_refusing =
-                is_overloaded && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY);
+            let is_refusing = is_overloaded
+                && queue.is_longer_than(context.now, OVERLOAD_QUEUEING_DELAY)
+                && !self.is_below_share(context, id);
             if is_refusing {
-                queue.overloaded_until = time + OVERLOAD_TIMEOUT;
+                self.banks[index].overloaded_until = time + OVERLOAD_TIMEOUT;
             }
             if !id.is_administration && (is_refusing || self.is_full(context, &self.banks[index])) {
                 refused_banks.insert(id.bank.0);

@@ -1,8 +1,8 @@
 //! What another lane offers as the target of forwards, and what this replica has measured of it.
 
-use wulan_types::{MILLISECOND, Micros, SECOND};
+use wulan_types::{MILLISECOND, Micros, Request, SECOND};
 
-use super::grants::EXCESS_TIME_CONSTANT;
+use super::grants::{EXCESS_TIME_CONSTANT, ForwardQuota};
 use crate::LaneStatus;
 use crate::context::Context;
 use crate::rate::RateMeter;
@@ -28,12 +28,16 @@ pub struct ForwardTarget {
     declined_weight: RateMeter<EXCESS_TIME_CONSTANT>,
     /// Limits `outstanding_weight` from the first failure on, whatever the target claims.
     max_outstanding_weight: Option<usize>,
+    /// A grant may hold seconds of the lane's request rate. Declined requests would wait ahead of
+    /// the entry queue, where no bank has a share and no delay is bounded.
+    quota: ForwardQuota,
 }
 
 impl ForwardTarget {
     /// Returns the weight that may still be sent. The last request may exceed it.
     pub fn get_credit(&self, now: Micros) -> usize {
         let is_usable = self.status.spare_percent > 0
+            && self.quota.is_ready(now)
             && self.max_outstanding_weight.is_none_or(|limit| self.outstanding_weight <= limit);
         let grant = if is_usable { self.status.grant_bytes as usize } else { 0 };
         grant.saturating_sub(self.outstanding_weight + self.declined_weight.get_total(now) as usize)
@@ -85,8 +89,9 @@ impl ForwardTarget {
             / u64::from(self.status.spare_percent.clamp(1, 100))
     }
 
-    pub fn record_forward(&mut self, now: Micros, weight: usize) {
-        self.sent_weight.add_amount(now, weight as u64);
+    pub fn record_forward(&mut self, context: &Context, requests: &[Request], weight: usize) {
+        self.quota.admit_requests(context, requests);
+        self.sent_weight.add_amount(context.now, weight as u64);
         self.outstanding_weight += weight;
     }
 

@@ -41,6 +41,10 @@ pub fn has_valid_size(requests: &[Request]) -> bool {
     })
 }
 
+fn get_max_weight(context: &Context) -> usize {
+    FORWARD_WEIGHT.min(context.limits.forward_weight)
+}
+
 struct Forward {
     requests: Vec<Request>,
     weight: usize,
@@ -221,7 +225,7 @@ impl Forwarder {
     pub fn has_capacity(&self, context: &Context) -> bool {
         let mut credit = 0;
         context.config.is_forwarding_enabled
-            && self.queued_weight < FORWARD_WEIGHT
+            && self.queued_weight < get_max_weight(context)
             && self.get_memory_bytes() < context.limits.entry_queue_memory
             && self.list_candidates(context).any(|(_, target)| {
                 credit += target.get_credit(context.now);
@@ -275,7 +279,7 @@ impl Forwarder {
     /// Sends `target` the first queued requests, as far as they have `attempt_count` and it has credit.
     fn send_forward(&mut self, context: &mut Context, target: ReplicaId, attempt_count: u32) {
         let max_weight =
-            self.targets[usize::from(target)].get_credit(context.now).min(FORWARD_WEIGHT);
+            self.targets[usize::from(target)].get_credit(context.now).min(get_max_weight(context));
         let (sequence_number, sent_at) = (self.next_sequence_number, context.now);
         let (mut requests, mut weight) = (Vec::new(), 0);
         while weight < max_weight
@@ -292,7 +296,7 @@ impl Forwarder {
         }
         (self.next_sequence_number, self.sent_at) = (sequence_number + 1, sent_at);
         self.outstanding_weight += weight;
-        self.get_target_mut(target).record_forward(sent_at, weight);
+        self.get_target_mut(target).record_forward(context, &requests, weight);
         context
             .send_message(target, Message::Forward { sequence_number, requests: requests.clone() });
         let (unexecuted_count, attempt_count) = (requests.len(), attempt_count + 1);

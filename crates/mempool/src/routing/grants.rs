@@ -17,8 +17,31 @@ const QUOTA_BURST: Micros = 400 * MILLISECOND;
 pub const EXCESS_TIME_CONSTANT: Micros = 250 * MILLISECOND;
 /// A sender may exceed the grant by the grant divided by this, since it knows only an earlier one.
 const TOLERANCE_DIVISOR: usize = 8;
+const PEAK_TIME_CONSTANT: Micros = 1_550 * MILLISECOND;
 /// A forward whose verification has no result after this long was dropped by the driver.
 const VERIFICATION_TIMEOUT: Micros = SECOND;
+
+/// Limits the rate of one sender's forwards to one lane. Both keep it, so that few are declined.
+#[derive(Clone)]
+pub struct ForwardQuota(RateLimiter);
+
+impl Default for ForwardQuota {
+    fn default() -> Self {
+        Self(RateLimiter::new(QUOTA_BURST))
+    }
+}
+
+impl ForwardQuota {
+    pub fn is_ready(&self, now: Micros) -> bool {
+        self.0.is_ready(now)
+    }
+
+    /// Charges `requests` and returns true if the quota is ready.
+    pub fn admit_requests(&mut self, context: &Context, requests: &[Request]) -> bool {
+        let cost = context.limits.compute_requests_cost(requests).saturating_mul(QUOTA_DIVISOR);
+        self.0.admit_cost(context.now, cost)
+    }
+}
 
 #[derive(Clone)]
 struct SenderAccount {
@@ -27,7 +50,7 @@ struct SenderAccount {
     verifications: VecDeque<(Micros, usize)>,
     /// What it has recently sent beyond the grant. That counts as held, so ignoring the grant loses.
     excess_weight: RateMeter<EXCESS_TIME_CONSTANT>,
-    quota: RateLimiter,
+    quota: ForwardQuota,
 }
 
 struct QueuedForward {
@@ -45,6 +68,7 @@ pub struct ForwardGrants {
     queued_weight: usize,
     queued_memory: usize,
     peak_memory: usize,
+    expired_at: Micros,
 }
 
 /// Returns the level at which `holdings`, each capped at it, add up to `capacity`, if the largest
@@ -68,7 +92,7 @@ impl ForwardGrants {
             held_weight: 0,
             verifications: VecDeque::new(),
             excess_weight: RateMeter::default(),
-            quota: RateLimiter::new(QUOTA_BURST),
+            quota: ForwardQuota::default(),
         };
         let accounts = vec![account; replica_count];
         Self {
@@ -77,6 +101,7 @@ impl ForwardGrants {
             queued_weight: 0,
             queued_memory: 0,
             peak_memory: 0,
+            expired_at: 0,
         }
     }
 
@@ -101,7 +126,7 @@ impl ForwardGrants {
         sender: ReplicaId,
         requests: &[Request],
     ) -> bool {
-        let (now, limits) = (context.now, &context.limits);
+        let now = context.now;
         let account = &mut self.accounts[usize::from(sender)];
         let weight: usize = requests.iter().map(compute_request_weight).sum();
         // The last request may cross the grant, or a large one would never fit.
@@ -113,8 +138,7 @@ impl ForwardGrants {
             account.excess_weight.add_amount(now, weight as u64);
             return false;
         }
-        let cost = limits.compute_requests_cost(requests).saturating_mul(QUOTA_DIVISOR);
-        let is_admitted = account.quota.admit_cost(now, cost);
+        let is_admitted = account.quota.admit_requests(context, requests);
         if is_admitted {
             account.held_weight += weight;
             account.verifications.push_back((now, weight));
@@ -155,7 +179,11 @@ impl ForwardGrants {
 
     /// Call it in each maintenance interval.
     pub fn expire_charges(&mut self, now: Micros) {
-        self.peak_memory = self.get_peak_memory() * 31 / 32;
+        // An exhausted replica calls it rarely, and an old peak would keep its lane overfull.
+        let elapsed = now - std::mem::replace(&mut self.expired_at, now);
+        let peak_memory =
+            self.get_peak_memory() as u64 * PEAK_TIME_CONSTANT / (PEAK_TIME_CONSTANT + elapsed);
+        self.peak_memory = peak_memory as usize;
         for account in &mut self.accounts {
             // A meter decays exponentially only while it is updated.
             account.excess_weight.add_amount(now, 0);

@@ -35,6 +35,8 @@ const MAX_WEIGHT_PERCENT: usize = 140;
 /// timeout afterwards, in which it catches up.
 const OUTAGE_SILENCE: Micros = SECOND;
 const OUTAGE_TIMEOUT: Micros = 20 * SECOND;
+/// Near the capacity, the lanes' queues come and go within this time.
+const QUEUEING_TIMEOUT: Micros = 3 * SECOND;
 const SLOW_LINK_MARGIN_MS: u16 = 15;
 
 pub struct Router {
@@ -54,6 +56,7 @@ pub struct Router {
     near_peers: Option<ReplicaSet>,
     leadership: Leadership,
     outage_until: Micros,
+    queueing_until: Micros,
     /// Whether own terminals' requests wait for a lane. They go before other replicas' forwards.
     has_backlog: bool,
     /// What the current block has executed in the own lane, and in all lanes.
@@ -78,6 +81,7 @@ impl Router {
             near_peers: None,
             leadership: Leadership::Stable,
             outage_until: 0,
+            queueing_until: 0,
             has_backlog: false,
             own_block_memory: 0,
             total_block_memory: 0,
@@ -127,6 +131,10 @@ impl Router {
 
     pub fn get_deliverable_memory(&self, context: &Context) -> usize {
         self.window.get_deliverable_memory(context)
+    }
+
+    pub fn has_recently_queued(&self, now: Micros) -> bool {
+        now < self.queueing_until
     }
 
     pub fn get_queued_count(&self) -> usize {
@@ -284,6 +292,9 @@ impl Router {
             || context.is_cpu_exhausted()
         {
             context.progress.record_progress(context.now);
+        }
+        if self.forwarder.is_cluster_queueing() {
+            self.queueing_until = context.now + QUEUEING_TIMEOUT;
         }
         self.grants.expire_charges(context.now);
         self.near_peers = context.select_near_peers();

@@ -28,6 +28,15 @@ const GROWTH_QUEUEING_DELAY: Micros = 200 * MILLISECOND;
 /// divided by `EXHAUSTED_WINDOW_DIVISOR`.
 const EXHAUSTED_BACKLOG_DURATION: Micros = 2 * SECOND;
 const EXHAUSTED_WINDOW_DIVISOR: usize = 128;
+/// Blocks execute in a poll. So this long without one, while own batches are pending, shows that the
+/// core thread is exhausted, although other cores may be idle.
+const SLOW_POLL_DURATION: Micros = 100 * MILLISECOND;
+/// Without it, a busy core thread would sometimes lack requests.
+const SLOW_POLL_MARGIN: Micros = 200 * MILLISECOND;
+/// The limit after a slow poll doubles this often. Lifting it at once would admit the whole entry queue.
+const SLOW_POLL_DOUBLING_INTERVAL: Micros = 2 * SECOND;
+/// Large blocks arrive in bursts, whose rate over a shorter time would admit the next large block.
+const SUSTAINED_TIME_CONSTANT: Micros = 2 * SECOND;
 /// A lane floods only with more than the largest window divided by this.
 const FLOOD_WINDOW_DIVISOR: usize = 8;
 const PACING_BURST: Micros = 30 * MILLISECOND;
@@ -55,6 +64,7 @@ impl PendingBatch {
 pub struct LaneWindow {
     batches: VecDeque<PendingBatch>,
     executed_memory: RateMeter<{ 500 * MILLISECOND }>,
+    sustained_memory: RateMeter<SUSTAINED_TIME_CONSTANT>,
     certified_memory: RateMeter,
     /// The pending memory size that executes within the target delay.
     delay_limit: usize,
@@ -67,6 +77,9 @@ pub struct LaneWindow {
     latency: Micros,
     pacer: RateLimiter,
     polled_at: Micros,
+    /// The pending memory size at `polled_at`.
+    polled_memory: usize,
+    slow_poll_at: Option<Micros>,
     /// The latest progress time at which the delay showed no queue.
     unqueued_at: Micros,
     above_target_since: Option<Micros>,
@@ -78,6 +91,7 @@ impl LaneWindow {
         Self {
             batches: VecDeque::new(),
             executed_memory: RateMeter::default(),
+            sustained_memory: RateMeter::default(),
             certified_memory: RateMeter::default(),
             delay_limit: context.limits.send_window,
             growth_limit: 0,
@@ -86,6 +100,8 @@ impl LaneWindow {
             latency: 0,
             pacer: RateLimiter::new(PACING_BURST),
             polled_at: 0,
+            polled_memory: 0,
+            slow_poll_at: None,
             unqueued_at: 0,
             above_target_since: None,
             updated_at: 0,
@@ -137,15 +153,30 @@ impl LaneWindow {
         let certified = lane.batches.values().filter(|pending| pending.is_weakly_certified);
         self.growth_limit = (rate.saturating_mul(delay) / SECOND) as usize
             + certified.map(|pending| compute_batch_memory(&pending.batch)).sum::<usize>();
+        let minimum = MIN_QUEUE_MEMORY.max(context.limits.send_window / EXHAUSTED_WINDOW_DIVISOR);
         // Certifying more batches then takes the CPU time that the commit of the earlier ones needs,
         // and `delay_limit` falls only after that commit.
         if context.is_cpu_exhausted() {
             let rate = self.executed_memory.get_rate(context.now);
             let backlog = (rate.saturating_mul(EXHAUSTED_BACKLOG_DURATION) / SECOND) as usize;
-            let minimum =
-                MIN_QUEUE_MEMORY.max(context.limits.send_window / EXHAUSTED_WINDOW_DIVISOR);
             self.growth_limit = self.growth_limit.min(minimum + backlog);
         }
+        if context.now > self.polled_at + SLOW_POLL_DURATION && self.polled_memory > minimum / 4 {
+            self.slow_poll_at = Some(context.now);
+        }
+        self.growth_limit = self.growth_limit.min(self.compute_slow_poll_limit(context, minimum));
+    }
+
+    /// Returns `minimum` plus what executes within the target latency, if a recent poll was slow.
+    /// Votes wait for such polls too, so `delay_limit` takes their delay for the leader's.
+    fn compute_slow_poll_limit(&self, context: &Context, minimum: usize) -> usize {
+        let Some(slow_poll_at) = self.slow_poll_at else { return usize::MAX };
+        let (_, latency) = self.compute_target_delays(context);
+        let executed_memory = self.sustained_memory.get_total(context.now);
+        let backlog = (executed_memory.saturating_mul(latency + SLOW_POLL_MARGIN)
+            / SUSTAINED_TIME_CONSTANT) as usize;
+        let doubling_count = ((context.now - slow_poll_at) / SLOW_POLL_DOUBLING_INTERVAL).min(32);
+        (minimum + backlog).saturating_mul(1 << doubling_count)
     }
 
     /// Paces the lane at 1.25 windows for each latency. If all lanes refilled their windows at once,
@@ -175,7 +206,7 @@ impl LaneWindow {
     /// Records the stages that own batches have reached since the previous call.
     pub fn record_stages(&mut self, context: &Context, lane: &Lane, sealed_position: u64) {
         let now = context.now;
-        self.polled_at = now;
+        (self.polled_at, self.polled_memory) = (now, lane.pending_memory);
         let known_position = self.batches.back().map_or(0, |batch| batch.position);
         if sealed_position > known_position.max(lane.executed.position) {
             self.batches.push_back(PendingBatch {
@@ -218,6 +249,7 @@ impl LaneWindow {
     ) -> Option<Micros> {
         let now = context.now;
         self.executed_memory.add_amount(now, memory_bytes as u64);
+        self.sustained_memory.add_amount(now, memory_bytes as u64);
         let queued_delay = (2 * context.timing.round_trip
             + 4 * context.environment.sync_us
             + 2 * context.timing.batch_interval

@@ -83,3 +83,31 @@ fn stall_without_cpu_time_refuses_a_flood_within_a_second() {
         assert_eq!(is_refused, expected, "cpu_permille: {cpu_permille}");
     }
 }
+
+#[test]
+fn large_requests_get_no_more_bytes_than_another_banks_small_ones() {
+    let config = MempoolConfig { cluster_bytes_per_s: 4_000_000, ..MempoolConfig::default() };
+    let mut fixture = Fixture::new(config);
+    fixture.mempool.set_producing(fixture.now, true);
+    let signer = fixture.keys.create_signer("terminal", 1, 0);
+    for created_at in 0..20 {
+        let operation = Operation::Balance { account: AccountId { bank: BankId(1), number: 0 } };
+        let request =
+            Request::sign(&*signer, &Digest::default(), created_at, operation, &[0; 100_000]);
+        fixture.mempool.submit_request(fixture.now, BankId(1), request.unwrap()).unwrap();
+    }
+    for _ in 0..2_000 {
+        let request = fixture.create_request();
+        fixture.mempool.submit_request(fixture.now, BankId(2), request).unwrap();
+    }
+    let mut byte_counts = [0, 0];
+    for _ in 0..100 {
+        for batch in fixture.run_iteration(10 * MILLISECOND).sealed {
+            for length in batch.list_full_requests().map(|request| request.get_bytes().len()) {
+                byte_counts[usize::from(length > 50_000)] += length;
+            }
+        }
+    }
+    let [small_bytes, large_bytes] = byte_counts;
+    assert!(large_bytes >= 200_000 && small_bytes >= large_bytes / 2, "{byte_counts:?}");
+}
