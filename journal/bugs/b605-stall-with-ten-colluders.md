@@ -15,7 +15,11 @@ Fetches of payloads now ask such a peer last, also as an owner.
 
 **Cost.** A correct peer that has lost a request, as in a restart, supplies no batches for up to 120 s, and its shares are decoded meanwhile. A download can duplicate batches that the lanes deliver late.
 
-**Open.** A member that answers just after each timeout still delays the blocks that it is asked for, since batches are not hedged.
+**Late answers.** A member that answered just before or after each timeout still stopped execution for that long. Now the request that the next block waits for also goes to an idle peer,
+after two round trips and 100 ms, or twice the median response time. With two such members of seven, a catch-up takes 0.36 s instead of 1.33 s, against 0.28 s without them.
+That can repeat one request's bytes. Each further copy waits longer, since the own link may be the slow one.
 
-**Tests.** The plan `withholders-keep-replicas-behind-970017`, and `later_fetch_does_not_wait_for_an_owner_that_has_left_a_request_unanswered`.
-`late_batches_do_not_delay_the_catch_up_by_a_timeout` is expected to fail: with two such members of seven, one catch-up takes 1.33 s instead of 0.28 s.
+**A wait at every gap.** A change of timing made the plan `snapshot-fetch-outlasts-its-interval-2` fail, as one of its 16 next seeds did before. A distant replica waited two round trips for the lanes at each evicted batch,
+although it already had that block's metadata, and so stayed 2 s behind. It now downloads such a block at once. All 16 seeds pass, after at most 621 blocks instead of 1,462. [B1554](b1554-downloads-on-saturated-links.md) limits both downloads.
+
+**Tests.** The plans `withholders-keep-replicas-behind-970017` and `snapshot-fetch-outlasts-its-interval-2`, `later_fetch_does_not_wait_for_an_owner_that_has_left_a_request_unanswered` and `late_batches_do_not_delay_the_catch_up_by_a_timeout`.

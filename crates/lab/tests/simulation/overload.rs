@@ -1,8 +1,10 @@
 //! More load than the cluster carries, and disturbances that are no overload.
 
+use wulan_lab::records::Answer;
 use wulan_lab::scenario::{FaultKind, Scenario};
 use wulan_lab::simulation::{Hardware, Plan, run_plan};
 use wulan_lab::summary::PhaseSummary;
+use wulan_replica::{PeerMessage, TransferResponse};
 use wulan_types::{MILLISECOND, Policy, ProtocolKind, Replication, SECOND};
 
 use crate::support::{add_disruption, create_fault, run_checked};
@@ -145,23 +147,72 @@ fn overloaded_executors_keep_their_throughput_and_recover() {
     assert!(rates.iter().all(|&rate| rate >= 0.9 * 2_800.0), "{rates:?}");
 }
 
-/// K23. The lanes admit seconds of work before the first refusal, and it executes as one block.
+/// Returns the longest time without a receipt for each of four seeds. Each replica executes 14,000
+/// real requests a second, and the load steps from 4,200 to 142,500.
+fn measure_gaps_after_tenfold_step(request_weight: u32) -> [f64; 4] {
+    let hardware = Hardware {
+        core_count: 2,
+        entry_cost_us: 70,
+        request_weight: request_weight.into(),
+        ..create_hardware()
+    };
+    let (keys, rate, step_rate) = ("rtt_ms = 20", 4_200 / request_weight, 142_500 / request_weight);
+    let phases =
+        [("normal", 4, rate, keys), ("step", 8, step_rate, keys), ("drain", 6, rate, keys)];
+    [1, 2, 3, 4].map(|seed| {
+        let mut plan = plan_phases(hardware, &phases);
+        plan.scenario.seed = seed;
+        let phases = run_checked(&plan).summary.phases;
+        phases.iter().map(|phase| phase.longest_gap_ms).fold(0.0, f64::max)
+    })
+}
+
+/// K23. At this weight the lanes' least windows hold 1.4 s of work.
 #[test]
 #[should_panic(expected = "no receipt for")]
 fn sudden_tenfold_load_does_not_stop_receipts() {
-    // Each replica executes 285 requests a second.
-    let hardware = Hardware { core_count: 2, entry_cost_us: 70, ..create_hardware() };
-    let keys = "rtt_ms = 20";
-    let phases = [("normal", 4, 84, keys), ("step", 8, 2_850, keys), ("drain", 6, 84, keys)];
-    for seed in 1..=4 {
-        let mut plan = plan_phases(hardware, &phases);
-        plan.scenario.seed = seed;
-        let outcome = run_checked(&plan);
-        let gaps_ms = outcome.summary.phases.iter().map(|phase| phase.longest_gap_ms);
-        let gap_ms = gaps_ms.fold(0.0, f64::max);
-        let entry_count = outcome.chain.iter().map(|block| block.entries.len()).max();
-        assert!(gap_ms < 2_000.0, "no receipt for {gap_ms} ms; most entries: {entry_count:?}");
-    }
+    let gaps_ms = measure_gaps_after_tenfold_step(50);
+    assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 2_000.0), "no receipt for {gaps_ms:?} ms");
+}
+
+#[test]
+fn exhausted_core_thread_limits_the_blocks_of_a_tenfold_load() {
+    let gaps_ms = measure_gaps_after_tenfold_step(20);
+    assert!(gaps_ms.iter().sum::<f64>() / 4.0 < 2_000.0, "no receipt for {gaps_ms:?} ms");
+}
+
+/// Bank 0 sends 5,000 requests at once, and then five times the lanes' rate limit of 400 a second.
+/// Bank 1 sends a third of its share.
+const FLOOD_SCENARIO: &str = r#"
+name = "flood"
+seed = 1
+replicas = 4
+terminals = 200
+accounts = 1000
+request_bytes = 200
+workload = { bank_zipf = 6.0 }
+phase = [
+  { name = "quiet", duration_s = 1, rate = 50, rtt_ms = 6 },
+  { name = "onset", duration_s = 0.1, rate = 50000, rtt_ms = 6 },
+  { name = "flood", duration_s = 10, rate = 2000, rtt_ms = 6 },
+]
+"#;
+
+#[test]
+fn flood_above_a_low_request_rate_limit_delays_no_other_bank() {
+    let scenario = Scenario::parse_toml(FLOOD_SCENARIO).unwrap();
+    let mut plan = Plan::from_scenario(scenario, Policy::Fixed(ProtocolKind::Zyzzyva), 0);
+    plan.noise.tick_us = MILLISECOND;
+    plan.config.mempool.cluster_requests_per_s = 400;
+    let requests = Vec::from_iter(run_checked(&plan).requests.into_iter().filter(|request| {
+        request.operation.get_transfer().is_some_and(|(from, ..)| from.bank.0 != 0)
+    }));
+    let failures = requests.iter().filter(|request| {
+        !matches!(request.answer, Answer::Receipt { .. })
+            || request.answered_at - request.due_at > 7 * SECOND / 2
+    });
+    let (failure_count, request_count) = (failures.count(), requests.len());
+    assert!(failure_count == 0 && request_count > 500, "{failure_count} of {request_count} failed");
 }
 
 #[test]
@@ -209,4 +260,39 @@ fn copies_that_a_burst_deferred_are_fetched_at_the_rate_of_idle_links() {
     );
     let recovery_time = run_checked(&plan).recovery_time;
     assert!(recovery_time < 10 * SECOND, "recovery_time is {recovery_time} us");
+}
+
+/// Four uplinks of 20 Mbit/s carry about 145 of these requests a second.
+const SATURATION_SCENARIO: &str = r#"
+name = "saturation"
+seed = 1
+replicas = 4
+terminals = 40
+accounts = 100
+request_bytes = 20000
+workload = { bank_zipf = 6.0 }
+phase = [{ name = "load", duration_s = 10, rate = 250, rtt_ms = 10, bandwidth_mbit = 20 }]
+"#;
+
+#[test]
+fn batches_on_saturated_links_are_not_downloaded_too() {
+    let scenario = Scenario::parse_toml(SATURATION_SCENARIO).unwrap();
+    let mut plan = Plan::from_scenario(scenario, Policy::Fixed(ProtocolKind::Pbft), 0);
+    plan.noise.tick_us = MILLISECOND;
+    let mut downloaded_bytes = 0;
+    let outcome = wulan_lab::simulation::run_scripted_plan(&plan, |transit| {
+        // Real links do not all queue equally long.
+        let is_batch = matches!(transit.message, PeerMessage::Batch(_));
+        if is_batch && transit.to == 3 && (3 * SECOND..9 * SECOND).contains(&transit.time) {
+            transit.delay = Some(300 * MILLISECOND);
+        }
+        if let PeerMessage::TransferResponse {
+            response: TransferResponse::Batches(batches), ..
+        } = &transit.message
+        {
+            downloaded_bytes += batches.iter().map(|batch| batch.get_bytes().len()).sum::<usize>();
+        }
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    assert!(downloaded_bytes < 100_000, "downloaded_bytes is {downloaded_bytes}");
 }

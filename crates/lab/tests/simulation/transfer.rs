@@ -96,23 +96,22 @@ fn peers_that_trickle_valid_data_do_not_pace_the_catch_up() {
     assert!(duration < 4 * SECOND, "{duration} us");
 }
 
-/// B605. The Byzantine replicas answer each request for batches just after its timeout.
+/// The Byzantine replicas answer each request for batches just before or just after its timeout.
 #[test]
-#[should_panic(expected = "late responses delay the catch-up")]
 fn late_batches_do_not_delay_the_catch_up_by_a_timeout() {
     let mut plan = plan_outage(FaultKind::Isolate, 1_000 * SECOND, 8 * SECOND);
     plan.scenario.phases[0].rate = Rate::Constant(400.0);
-    let [prompt_duration, late_duration] = [0, 1_100 * MILLISECOND].map(|delay| {
+    let [prompt_duration, durations @ ..] = [0, 950, 1_100].map(|delay_ms| {
         let delay_batches = |transit: &mut Transit| {
             if let Some(TransferResponse::Batches(_)) = get_response(transit) {
-                transit.delay = Some(delay);
+                transit.delay = Some(delay_ms * MILLISECOND);
             }
         };
         measure_catch_up(&plan, delay_batches).0
     });
     assert!(
-        late_duration < prompt_duration + SECOND / 2,
-        "late responses delay the catch-up from {prompt_duration} to {late_duration} us"
+        durations.iter().all(|&duration| duration < prompt_duration + SECOND / 2),
+        "late responses delay the catch-up from {prompt_duration} to {durations:?} us"
     );
 }
 

@@ -71,8 +71,11 @@ impl Replica {
         let lag = context.peers.measure_lag(context.now, self.certifier.certified_height);
         let round_trip = context.environment.get_quorum_round_trip();
         // Only batches are missing, and a download would bypass their senders' windows. After a
-        // fetch from the lanes has had its time, the peers may have evicted them.
-        let awaits_lanes = has_next_cut && lag <= EXCLUSION_MARGIN + 2 * round_trip;
+        // fetch from the lanes has had its time, the peers may have evicted them. But while most
+        // lanes queue, the batches are under way, and copies would lengthen those queues.
+        let is_fetch_due = lag > EXCLUSION_MARGIN + 2 * round_trip
+            || self.downloader.get_block_mut(first_height).is_some();
+        let awaits_lanes = has_next_cut && (!is_fetch_due || self.mempool.has_recently_queued());
         if awaits_lanes && is_certified && !self.is_behind {
             return;
         }

@@ -11,7 +11,9 @@ use wulan_types::{
 
 use super::block::{BatchState, DownloadedBlock};
 use super::large_results::{ResultPieces, may_omit_results};
-use super::requests::{choose_peer, remove_unresponsive_peers, send_request};
+use super::requests::{
+    choose_peer, get_median_response_time, remove_unresponsive_peers, send_request,
+};
 use super::tags::{BlockTag, FetchKind, FetchTag, Purpose};
 use super::{HeaderChain, MAX_ITEM_COUNT, estimate_compact_bytes};
 use crate::context::Context;
@@ -21,7 +23,7 @@ use crate::{BlockMetadata, TransferRequest, TransferResponse};
 /// The most blocks with buffered metadata, and the batch bytes above which only the next block is fetched.
 const MAX_BLOCK_COUNT: usize = 512;
 const MAX_BUFFERED_BYTES: usize = 128 * 1024 * 1024;
-/// Metadata is requested from one more peer after two round trips and this margin. Otherwise
+/// Data is requested from one more peer after two round trips and this margin. Otherwise
 /// each unresponsive peer would stop the download for a whole timeout.
 const HEDGING_MARGIN: Micros = 100 * MILLISECOND;
 const MAX_METADATA_REQUEST_COUNT: usize = 4;
@@ -55,9 +57,28 @@ fn verify_metadata(committee: &Committee, metadata: &BlockMetadata) -> bool {
         && metadata.certificate.verify_signatures(committee)
 }
 
+fn get_hedging_delay(context: &Context) -> Micros {
+    2 * context.environment.get_quorum_round_trip() + HEDGING_MARGIN
+}
+
 fn is_hedge_due(context: &Context, pending: &[(ReplicaId, Micros)]) -> bool {
-    let delay = 2 * context.environment.get_quorum_round_trip() + HEDGING_MARGIN;
+    let delay = get_hedging_delay(context);
     pending.iter().all(|&(_, sent_at)| context.now >= sent_at + delay)
+}
+
+/// The heights of batches, with their ids and with their indexes in those blocks.
+type BatchItems = (Vec<(Height, BatchId)>, Vec<(Height, usize)>);
+
+fn send_batch_request(
+    context: &mut Context,
+    purpose: Purpose,
+    peer: ReplicaId,
+    (ids, indexes): BatchItems,
+    batch_bytes: usize,
+) {
+    let (byte_count, tag) =
+        (ids.len() * batch_bytes, FetchTag::Blocks(purpose, BlockTag::Batches(indexes)));
+    send_request(context, peer, TransferRequest::Batches(ids), tag, byte_count);
 }
 
 impl Downloader {
@@ -166,6 +187,9 @@ impl Downloader {
         }
         self.request_results(context);
         self.request_batches(context, *heights.start());
+        if self.purpose == Purpose::Execution {
+            self.hedge_batches(context, *heights.start());
+        }
     }
 
     /// Asks for the next piece of the highest block that lacks its results.
@@ -316,16 +340,50 @@ impl Downloader {
         {
             let count = (context.fetches.get_request_bytes(kind, peer) / batch_bytes)
                 .clamp(1, MAX_ITEM_COUNT);
-            let (mut ids, mut items) = (Vec::new(), Vec::new());
-            for (height, index, id, state) in missing.by_ref().take(count) {
+            let items = missing.by_ref().take(count).map(|(height, index, id, state)| {
                 *state = BatchState::Requested;
-                ids.push((height, id));
-                items.push((height, index));
-            }
-            let (byte_count, tag) =
-                (ids.len() * batch_bytes, FetchTag::Blocks(self.purpose, BlockTag::Batches(items)));
-            send_request(context, peer, TransferRequest::Batches(ids), tag, byte_count);
+                ((height, id), (height, index))
+            });
+            send_batch_request(context, self.purpose, peer, items.unzip(), batch_bytes);
         }
+    }
+
+    /// Asks an idle peer too for the overdue request that the next block waits for. Otherwise a peer
+    /// that answers just before or after each timeout would stop execution for that long.
+    fn hedge_batches(&self, context: &mut Context, first_height: Height) -> Option<()> {
+        let (&height, block) =
+            self.blocks.range(first_height..).find(|own| !own.1.is_complete())?;
+        let index = block.states.iter().position(|state| matches!(state, BatchState::Requested))?;
+        let list_requests = || {
+            context.fetches.list_in_flight().filter_map(|request| match &request.tag {
+                FetchTag::Blocks(Purpose::Execution, BlockTag::Batches(items)) => {
+                    Some((request, items))
+                }
+                _ => None,
+            })
+        };
+        let copies = Vec::from_iter(list_requests().filter(|own| own.1.contains(&(height, index))));
+        let (latest, items) = copies.iter().max_by_key(|(request, _)| request.sent_at)?;
+        // Each further copy waits longer, since the own link may be the slow one.
+        let delay = get_hedging_delay(context).max(2 * get_median_response_time(context));
+        if context.now < latest.sent_at + delay * copies.len() as Micros {
+            return None;
+        }
+        let (kind, batch_bytes) = (self.get_kind(), self.mean_batch_bytes.max(1));
+        let peers = context.peers.select_peers(|peer| peer.progress.certified_height >= height);
+        let peers = remove_unresponsive_peers(context, kind, peers.subtract(self.reserved_peers));
+        let busy_peers = list_requests().map(|(request, _)| request.peer).collect();
+        let peer = choose_peer(context, kind, peers.subtract(busy_peers))?;
+        let items = items.iter().filter_map(|&(height, index)| {
+            let block = self.blocks.get(&height)?;
+            matches!(block.states[index], BatchState::Requested)
+                .then_some(((height, block.metadata.batches[index]), (height, index)))
+        });
+        let count = (context.fetches.get_request_bytes(kind, peer) / batch_bytes).max(1);
+        let items = items.take(count).unzip();
+        wulan_types::mark_coverage("batch_request_is_hedged", true);
+        send_batch_request(context, self.purpose, peer, items, batch_bytes);
+        Some(())
     }
 
     /// Returns the bytes of the batches or results that `response` added. Batches that satisfy `is_in_mempool`

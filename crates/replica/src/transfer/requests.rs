@@ -122,6 +122,13 @@ pub(super) fn choose_peer(
     })
 }
 
+pub(super) fn get_median_response_time(context: &Context) -> Micros {
+    let mut response_times: Vec<_> =
+        context.keyring.get_peers().map(|peer| context.fetches.peers[peer].response_time).collect();
+    response_times.sort_unstable();
+    response_times[response_times.len() / 2]
+}
+
 /// Sends `request` to `peer`. `expected_bytes` is zero if the response is small.
 pub(super) fn send_request(
     context: &mut Context,
@@ -138,10 +145,8 @@ pub(super) fn send_request(
         scheduler.latest_send_times.insert(kind, sent_at);
     }
     // When most links are slow, asking another peer only repeats the bytes.
-    let mut response_times: Vec<_> =
-        context.keyring.get_peers().map(|peer| scheduler.peers[peer].response_time).collect();
-    response_times.sort_unstable();
-    let deadline = sent_at + timeout.max(2 * response_times[response_times.len() / 2]);
+    let deadline = sent_at + timeout.max(2 * get_median_response_time(context));
+    let scheduler = &mut context.fetches;
     let (id, delivered_bytes) =
         (scheduler.peers.record_request(peer), scheduler.peers[peer].delivered_bytes);
     let pending = PendingRequest { peer, sent_at, tag, deadline, expected_bytes, delivered_bytes };
