@@ -7,7 +7,8 @@ use std::sync::Arc;
 use rangemap::RangeInclusiveSet;
 use wulan_storage::history::{HistoryGaps, StoredBlock};
 use wulan_types::{
-    Batch, BatchForm, BatchId, Block, BlockCertificate, Cut, Height, Record, SnapshotManifest,
+    Batch, BatchForm, BatchId, Block, BlockCertificate, Cut, Epoch, Height, Record,
+    SnapshotManifest,
 };
 
 use crate::simulation::check::{CheckResult, require};
@@ -39,6 +40,32 @@ pub struct DiskModel {
     /// The heights that have been durable, and those that have also had all their shares.
     stored_heights: RangeInclusiveSet<Height>,
     complete_heights: RangeInclusiveSet<Height>,
+    /// That of the log at the latest recovery.
+    recovered_extent: LogExtent,
+}
+
+/// What makes a log look newer to its marker.
+#[derive(Clone, Copy, Default)]
+struct LogExtent {
+    height: Height,
+    /// The highest epoch, and the count of its consensus records.
+    votes: (Epoch, usize),
+}
+
+impl LogExtent {
+    fn from_records(snapshot: Option<&SnapshotManifest>, records: &[Record]) -> Self {
+        let (mut height, mut epoch) = snapshot.map_or((0, 0), |own| (own.height, own.next_epoch));
+        let mut vote_counts = HashMap::<Epoch, usize>::new();
+        for record in records {
+            if let Record::Block(block) = record {
+                (height, epoch) = (height.max(block.header.height), epoch.max(block.header.epoch));
+            } else if let &Record::Consensus { epoch: own_epoch, .. } = record {
+                *vote_counts.entry(own_epoch).or_default() += 1;
+                epoch = epoch.max(own_epoch);
+            }
+        }
+        Self { height, votes: (epoch, vote_counts.get(&epoch).copied().unwrap_or(0)) }
+    }
 }
 
 impl DiskModel {
@@ -150,10 +177,13 @@ impl DiskModel {
             };
             require!(is_replayed, "lost the synced record {:.200}", format!("{record:?}"));
         }
-        let state = find_rejoin_state(replayed);
+        let (state, extent) =
+            (find_rejoin_state(replayed), LogExtent::from_records(snapshot, replayed));
+        let has_advanced = extent.height > self.recovered_extent.height
+            || extent.votes > self.recovered_extent.votes;
         require!(
             state == find_rejoin_state(&self.synced_records)
-                || self.repeats_rejoin(reports_loss)
+                || (self.repeats_rejoin(reports_loss) && !has_advanced)
                 || self.has_unsynced_record(|record| Some(record) == state),
             "recovered the outdated {state:?}"
         );
@@ -176,7 +206,9 @@ impl DiskModel {
             replayed.push(REJOIN_START);
         }
         let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
-        *self = Self { shares, stored_heights, complete_heights, ..Self::default() };
+        let recovered_extent = LogExtent::from_records(snapshot.as_ref(), &replayed);
+        *self =
+            Self { shares, stored_heights, complete_heights, recovered_extent, ..Self::default() };
         snapshot.into_iter().for_each(|snapshot| self.record_snapshot(snapshot));
         replayed.iter().for_each(|record| self.open_record(record));
         // The log may have moved a batch behind the votes for it, while both were durable.
@@ -291,4 +323,20 @@ fn remove_payloads(mut stored: StoredBlock) -> StoredBlock {
         *batch = batch.create_compact_form().map_or_else(|| batch.clone(), Arc::new);
     }
     stored
+}
+
+#[test]
+fn log_that_advances_without_its_rejoin_fails_the_check() {
+    let vote = Record::Consensus { epoch: 3, payload: Vec::new() };
+    let mut model = DiskModel::default();
+    model.apply_recovery(None, vec![vote.clone()], true);
+    let mut append_record = |record: &Record| {
+        model.append_record(record.clone(), &mut CertifiedBlocks::new()).unwrap();
+        model.sync_records(1);
+        model.clone()
+    };
+    let (rejoining, advanced) = (append_record(&REJOIN_START), append_record(&vote));
+    assert!(rejoining.check_recovery(None, std::slice::from_ref(&vote), true).is_ok());
+    assert!(advanced.check_recovery(None, &[vote.clone(), vote.clone()], true).is_err());
+    assert!(advanced.check_recovery(None, &[vote.clone(), REJOIN_START, vote], true).is_ok());
 }
