@@ -7,6 +7,8 @@ mod disk;
 mod explanation;
 mod history;
 mod learners;
+#[cfg(test)]
+mod ledger_tests;
 mod payment_files;
 mod rules;
 mod upgrade;
