@@ -8,7 +8,10 @@
   - Results record the id and the date. A new list stops at equal rows of another list that has one of the two, unless `--repeat-list` names the latest such list.
     A run keeps numbered results while it pays, so that a killed one stops such a list too.
   - A refused edit offers its added rows, if the declaration confirms a guess of the others.
+  - A new list without references first declares its id under a keyed hash of its payments and its date. That stops an unedited copy with a new id at any path, also a concurrent one.
 - **Wrong first guesses:** A plain refusal was worse than 0.5.0, whose redated copy at least renewed the records: a scheduled rerun would have paid once the first date had expired. So the refusal is recorded, as a declaration under a derived id.
   An id that hashed the added rows let two versions of one added row both settle. All files of added rows now share one id.
-- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A copy with a new id at another path is still a new list, which `a_copy_with_a_new_id_at_another_path_pays_nothing` shows as expected to fail.
+- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A list without references takes a third query, and one more request and record. Two such lists with the same payments and date need the option, even if the first was rejected.
+- **What no fix can stop:** A copy with a new id and a new date is byte for byte the next list of the same standing orders, which must pay. So is one with its id and a new date after the lifetime.
+  `a_copy_with_a_new_id_and_a_new_date_pays_nothing` is expected to fail. An edited copy with a new id at another path would need a claim for each row, which doubles the records and stops every second equal payment of a day.
 - **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.

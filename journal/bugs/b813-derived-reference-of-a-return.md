@@ -9,6 +9,6 @@
   The claim's content tag omits the original's names, so it also shows whether two spellings are copies.
   A second claim gives a reference without a position to one payer's bank, and another bank's return uses the reference of its position.
   Earlier releases made no claim, so the records of all spellings are read first, and an equal return there stops the payment. A second, equal return of one credit in a message gets `AM05`.
-- **Cost:** Up to two more requests and records, and one query, for each such return. The results of a file show the reference of its own spelling.
+- **Cost:** Up to two more requests and records, and one query, for each such return.
   A gateway of 0.5.0 shows a return under another spelling as a substitute. Terminals of 0.5.0 ignore claims, and can still pay a second spelling. For a recall that 0.5.0 delivered, see B1038.
 - **Test:** `test_a_return_without_an_id_settles_once_however_it_names_its_credit`, which delivers four spellings concurrently, and the five tests after it. `references_and_content_tags_equal_those_of_release_0_5_0` pins the derivation.

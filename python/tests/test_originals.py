@@ -13,6 +13,7 @@ from iso_messages import (
     format_pacs_008,
     read_fields,
 )
+from payment_lists import read_results
 
 ENQUIRY, ANSWER = "pacs.028.001.03", "pacs.002.001.10"
 RECALL, RECALL_ANSWER = "camt.056.001.08", "camt.029.001.09"
@@ -260,6 +261,9 @@ def test_returns_to_two_banks_do_not_collide(network, hubs, tmp_path, is_file):
         if is_file:
             key_path = network.directory / "bank-1/terminal.key"
             network.run_command("transfer", "--file", path, key_path=key_path)
+            for row in read_results(path):
+                receipt = network.create_client(1).look_up_reference(row["wulan_reference"])
+                assert tuple(receipt.position) == (int(row["height"]), int(row["index"]))
             statuses = [
                 own for (own,) in read_fields(f"{path}.pacs.002.xml", "TxInfAndSts", "TxSts")
             ]

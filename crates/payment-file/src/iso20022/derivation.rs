@@ -147,8 +147,11 @@ impl DerivationInput {
         let references = self.list_references(name.as_ref(), &positions);
         let create_bank_claim =
             |reference| create_claim_reference(hash_value("bank-claim", &(kind_name, reference)));
+        let credit_claim = (is_shared && self.kind == MessageKind::Return)
+            .then(|| hash_value("credit-claim", &(&claimed.1, payer_bank, &name)));
         Derivation {
             account,
+            credit_claim: credit_claim.map(create_claim_reference),
             bank_claims: references.iter().map(create_bank_claim).collect(),
             references,
             payer_bank,

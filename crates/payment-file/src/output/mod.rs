@@ -28,7 +28,9 @@ use self::replacement::{archive_file, find_numbered_path, replace_file};
 use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
 use crate::list::{CsvIdentity, Source};
-use crate::payment::{EditedList, ReusedId, find_added_rows, record_refusal};
+use crate::payment::{
+    EditedList, PaymentClaim, ReusedId, describe_equal_list, find_added_rows, record_refusal,
+};
 use crate::spreadsheet::escape_cell;
 use crate::{
     ClusterLedger, Ledger, PaymentList, Plan, Progress, Report, Row, RowResult, RowStatus, RunError,
@@ -122,7 +124,14 @@ pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Re
     }
     let indexes = (0..plan.results.len()).filter(|&index| plan.results[index].needs_request());
     let (paths, indexes) = (OutputPaths::new(path)?, Vec::from_iter(indexes));
-    check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)
+    check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)?;
+    // The ledger does not show the other list's id.
+    let date = identity.declaration.date;
+    let is_accepted = repeated_lists.iter().any(|name| name.ends_with(&format!("@{date}")));
+    match plan.payment_claim {
+        PaymentClaim::OtherList if !is_accepted => Err(describe_equal_list(date)),
+        _ => Ok(()),
+    }
 }
 
 /// Like [`Plan::read_statuses`], but results beside `path` can show that release 0.5.0 began `list`.

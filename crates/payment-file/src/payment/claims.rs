@@ -30,6 +30,8 @@ pub struct Derivation {
     /// For each of `references`, the record that states which bank's payment has it.
     pub(crate) bank_claims: Vec<Reference>,
     pub(crate) payer_bank: BankId,
+    /// For a return without a position, the record that states which credit its name has selected.
+    pub(crate) credit_claim: Option<Reference>,
     pub(crate) shared: Option<SharedReference>,
     /// An `RtrId` such as `NOTPROVIDED`, which release 0.4.0 took for the reference.
     pub(crate) placeholder: Option<Reference>,
@@ -54,6 +56,12 @@ pub enum Claim {
 
 pub(super) fn convert_error(error: ClientError) -> Answer {
     if let ClientError::Refused(reason) = error { Answer::Refused(reason) } else { Answer::Unknown }
+}
+
+/// Returns the amount of a claim that identifies `reference`.
+fn derive_amount(reference: &Reference) -> u64 {
+    let [a, b, c, d, ..] = hash_value("claimed-reference", reference).0;
+    u64::from(u32::from_le_bytes([a, b, c, d])) + 1
 }
 
 /// Returns the height from which the ledger has the other claim that prevails over `row`, if one does.
@@ -92,18 +100,27 @@ impl Derivation {
         row
     }
 
-    /// The amount identifies `reference`.
     fn create_claim(&self, reference: &Reference) -> Row {
-        let [a, b, c, d, ..] = hash_value("claimed-reference", reference).0;
-        self.create_row(
-            &self.claim,
-            u64::from(u32::from_le_bytes([a, b, c, d])) + 1,
-            Some(self.content_tag),
-        )
+        self.create_row(&self.claim, derive_amount(reference), Some(self.content_tag))
     }
 
     fn create_bank_claim(&self, index: usize) -> Row {
         self.create_row(&self.bank_claims[index], usize::from(self.payer_bank) as u64 + 1, None)
+    }
+
+    fn create_credit_claim(&self) -> Option<Row> {
+        Some(self.create_row(self.credit_claim.as_ref()?, derive_amount(&self.claim), None))
+    }
+
+    /// Returns whether a copy has selected another credit by the same name.
+    pub(super) async fn has_other_credit(
+        &self,
+        ledger: &impl Ledger,
+        min_height: Height,
+    ) -> Result<bool, ClientError> {
+        let subjects = self.create_credit_claim().map(|own| own.create_subject());
+        let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+        Ok(matches!(statuses[..], [PaymentStatus::Conflict { .. }]))
     }
 
     pub async fn read_claim(
@@ -158,6 +175,12 @@ impl Derivation {
 
     /// Returns the reference of all copies, or the answer to a claim that has failed.
     pub async fn claim_reference(&self, ledger: &impl Ledger) -> Result<Reference, Answer> {
+        // Once its payer has reused the name, a copy finds another credit, whose other claims are free.
+        if let Some(claim) = self.create_credit_claim()
+            && submit_claim(ledger, claim).await?.is_some()
+        {
+            return Err(Answer::Inconclusive(Rejection::ContentNotComparable));
+        }
         let reference = match &self.shared {
             Some(shared) if submit_claim(ledger, self.create_bank_claim(0)).await?.is_some() => {
                 let conflict = Answer::Inconclusive(Rejection::ContentNotComparable);

@@ -117,7 +117,9 @@ pub(super) async fn resolve_conflict(
     if let Some(derivation) = &row.derivation {
         if let Some((_, result)) = derivation.find_record(ledger, row, min_height).await? {
             return Ok(result);
-        } else if derivation.read_claim(ledger, min_height).await? == Claim::OtherContent {
+        } else if derivation.read_claim(ledger, min_height).await? == Claim::OtherContent
+            || derivation.has_other_credit(ledger, min_height).await?
+        {
             return Ok(create_incomparable_result());
         } else if let PaymentStatus::Unused
         | PaymentStatus::NeedsRenewal

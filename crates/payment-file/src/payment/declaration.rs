@@ -164,11 +164,20 @@ pub(super) async fn declare_list(
     identity: &CsvIdentity,
     declaration: ListDeclaration,
 ) -> Result<EntryPosition, RunError> {
+    submit_declaration(ledger, identity, declaration, || describe_conflict(identity)).await
+}
+
+pub(super) async fn submit_declaration(
+    ledger: &impl Ledger,
+    identity: &CsvIdentity,
+    declaration: ListDeclaration,
+    create_conflict_error: impl FnOnce() -> anyhow::Error,
+) -> Result<EntryPosition, RunError> {
     let operation = Operation::DeclareList(declaration.into());
     match ledger.submit_request(ledger.sign_request(operation, String::new()).await?).await {
         Answer::Settled { position, .. } => Ok(position),
         Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {
-            Err(describe_conflict(identity).into())
+            Err(create_conflict_error().into())
         }
         Answer::Refused(reason) => Err(ClientError::Refused(reason).into()),
         Answer::Unknown | Answer::Declined(_) | Answer::Inconclusive(Rejection::Expired) => {

@@ -6,11 +6,12 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 use tokio::task::{JoinError, JoinSet};
 use tokio::time::{Instant, sleep_until, timeout_at};
 use wulan_client::ClientError;
-use wulan_types::{Height, Refusal, Rejection};
+use wulan_types::{Height, Reference, Refusal, Rejection};
 
 use super::claims::select_reference;
 use super::conflicts::{resolve_conflicts, take_conflicts};
@@ -88,6 +89,8 @@ pub struct Payer<'a, L> {
     rejection_height: Height,
     row_count: usize,
     finished_count: usize,
+    /// Those of the returns without `RtrId`, by row index. A task may be aborted later.
+    selected_references: Arc<Mutex<Vec<(usize, Reference)>>>,
 }
 
 fn compute_expiry(ledger: &impl Ledger, signed_at: Instant) -> Instant {
@@ -121,11 +124,12 @@ impl<'a, L: Ledger> Payer<'a, L> {
             rejection_height: 0,
             row_count: 0,
             finished_count: 0,
+            selected_references: Arc::default(),
         }
     }
 
-    /// Also returns the highest block that has rejected a row.
-    pub async fn pay_rows(mut self) -> (Option<StopReason>, Height) {
+    /// Also returns the highest block that has rejected a row, and the references that rows got.
+    pub async fn pay_rows(mut self) -> (Option<StopReason>, Height, Vec<(usize, Reference)>) {
         let row_indexes = Vec::from_iter(
             (0..self.results.len()).filter(|&index| self.results[index].needs_request()),
         );
@@ -148,9 +152,11 @@ impl<'a, L: Ledger> Payer<'a, L> {
         }
         let is_incomplete =
             self.results.iter().any(RowResult::needs_request) || !self.unconfirmed_rows.is_empty();
+        let references = std::mem::take(&mut *self.selected_references.lock());
         (
             self.stop_reason.or(is_incomplete.then_some(StopReason::RoundLimit)),
             self.rejection_height,
+            references,
         )
     }
 
@@ -210,6 +216,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
             std::mem::replace(&mut self.results[row_index].status, RowStatus::Unknown);
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let reservation_sender = self.reservation_sender.clone();
+        let references = row.derivation.is_some().then(|| self.selected_references.clone());
         let payment = async move {
             let prepare_row = async {
                 // Any other row was unused when the plan was read.
@@ -222,6 +229,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 Ok(row) => row,
                 Err(answer) => return Ok((Instant::now()..Instant::now(), answer)),
             };
+            references.inspect(|own| own.lock().push((row_index, row.reference.clone())));
             let permit = permits.acquire().await.or(Err(StopReason::Interrupted))?;
             let started_at = Instant::now();
             let signing = ledger.sign_request(row.create_operation(), row.get_remittance().into());

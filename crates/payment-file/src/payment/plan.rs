@@ -15,6 +15,7 @@ use wulan_types::{
 use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
+use super::equal_lists::{PaymentClaim, claim_payments, read_payment_claim};
 use super::list_dates::{find_reused_id, has_own_verdict, record_refusal};
 use super::new_transactions::check_new_transactions;
 use super::payer::{Payer, Progress, StopReason};
@@ -69,6 +70,7 @@ pub struct Plan {
     /// It is sent even without rows to send, since an edited copy would have some.
     declaration: Option<ListDeclaration>,
     pub(crate) declared_at: Option<EntryPosition>,
+    pub(crate) payment_claim: PaymentClaim,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -92,7 +94,11 @@ async fn start_list(
     bank: BankId,
     identity: &CsvIdentity,
     declaration: ListDeclaration,
+    payment_claim: PaymentClaim,
 ) -> Result<(), RunError> {
+    if let PaymentClaim::Missing(claim) = payment_claim {
+        claim_payments(ledger, identity, claim).await?;
+    }
     let position = declare_list(ledger, identity, declaration).await?;
     let Some(error) = find_reused_id(ledger, bank, identity, Some(position)).await? else {
         return Ok(());
@@ -114,9 +120,20 @@ impl Plan {
         mut list: PaymentList,
         has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
-        match Self::read_results(ledger, &mut list, has_old_run).await {
-            Ok((results, declaration, declared_at)) => {
-                Ok(Self { list, results, declaration, declared_at })
+        let read_plan = async {
+            let (results, declaration, declared_at) =
+                Self::read_results(ledger, &mut list, has_old_run).await?;
+            let payment_claim = match (&list.source, &declaration) {
+                (Source::Csv(identity), Some(_)) => {
+                    read_payment_claim(ledger, &list, identity).await?
+                }
+                _ => PaymentClaim::Held,
+            };
+            Ok((results, declaration, declared_at, payment_claim))
+        };
+        match read_plan.await {
+            Ok((results, declaration, declared_at, payment_claim)) => {
+                Ok(Self { list, results, declaration, declared_at, payment_claim })
             }
             Err(error) => Err((error, list).into()),
         }
@@ -168,6 +185,14 @@ impl Plan {
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
+        for index in conflict_indexes.into_iter().filter(|&own| !results[own].needs_request()) {
+            let row = &mut list.rows[index];
+            if let Some(derivation) = &row.derivation
+                && let Some((reference, _)) = derivation.find_record(ledger, row, 0).await?
+            {
+                row.reference = reference;
+            }
+        }
         check_new_transactions(ledger, list, &mut results).await?;
         Ok((results, declaration, declared_at))
     }
@@ -222,7 +247,7 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let Self { list, mut results, declaration, .. } = self;
+        let Self { mut list, mut results, declaration, payment_claim, .. } = self;
         let interrupt = interrupt.shared();
         let (mut stop_reason, mut rejection_height) = (None, 0);
         if let Source::Csv(identity) = &list.source
@@ -231,13 +256,15 @@ impl Plan {
             tokio::select! {
                 biased;
                 () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
-                outcome = start_list(ledger, list.get_bank(), identity, declaration) => outcome?,
+                outcome = start_list(ledger, list.get_bank(), identity, declaration, payment_claim) => outcome?,
             }
         }
         if stop_reason.is_none() {
             let interrupt = interrupt.clone().boxed();
             let payer = Payer::new(ledger, &list, &mut results, interrupt, report_progress);
-            (stop_reason, rejection_height) = payer.pay_rows().await;
+            let references;
+            (stop_reason, rejection_height, references) = payer.pay_rows().await;
+            references.into_iter().for_each(|(index, own)| list.rows[index].reference = own);
         }
         let unpaid_rows = match &list.source {
             Source::Csv(identity) => tokio::select! {

@@ -22,8 +22,9 @@ async fn describe_run(table: &str, tag_generations: &[u16]) -> String {
         format!("{name} {tag:.16} {:.16}\n", hash_value("vector", operation).to_string())
     };
     let state = harness.ledger.0.lock();
-    let mut lines =
-        Vec::from_iter(state.list_entries().map(|(.., own)| describe_operation(&own.operation)));
+    // Release 0.5.0 has no claim of the payments, which precedes the declaration.
+    let entries = state.list_entries().skip(usize::from(table == DERIVED));
+    let mut lines = Vec::from_iter(entries.map(|(.., own)| describe_operation(&own.operation)));
     lines.sort();
     lines.dedup();
     lines.concat() + &harness.read_output("unpaid.csv").unwrap().replace(['"', '\u{feff}'], "")

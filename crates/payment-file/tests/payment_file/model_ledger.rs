@@ -100,7 +100,12 @@ impl State {
 
     /// Pays from account 1-1 to 0-1, and returns the receipt unless the credit is rejected.
     pub fn receive_credit(&mut self, amount: u64, uetr: &str) -> Option<Receipt> {
-        let [to, from] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 1 });
+        self.receive_credit_at(1, amount, uetr)
+    }
+
+    /// Like [`Self::receive_credit`], between the accounts with `number`.
+    pub fn receive_credit_at(&mut self, number: u32, amount: u64, uetr: &str) -> Option<Receipt> {
+        let [to, from] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number });
         let operation = Operation::create_transfer(from, to, amount, uetr.parse().ok(), b"");
         self.last_created_at = self.get_time().max(self.last_created_at + 1);
         let (signer, committee) =

@@ -243,20 +243,44 @@ async fn results_that_a_spreadsheet_has_made_unreadable_stop_a_related_list() {
 #[tokio::test(start_paused = true)]
 async fn a_killed_run_stops_a_copy_under_another_id() {
     let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
-    harness.ledger.0.lock().faults = [None, None, Some(Fault::LostRequest)].into();
+    harness.ledger.0.lock().faults = [None, None, None, Some(Fault::LostRequest)].into();
     timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();
     assert!(harness.pay_text(&add_titles("wages-2", DERIVED)).await.contains(REPEAT_ERROR));
     assert_eq!(harness.pay_text(&text).await, "earlier settled");
     assert_eq!(harness.read_output("results.2.csv"), None);
 }
 
-/// Known issue B812: nothing in the ledger links two ids.
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_a_new_id_at_another_path_pays_nothing() {
+    let [text, copy] = ["wages", "wages-2"].map(|id| add_titles(id, DERIVED));
+    for (first_keys, copy_keys) in [(&[][..], &[][..]), (&[0], &[0]), (&[0], &[1, 0])] {
+        let harness = create_terminal(&Harness::new(), first_keys);
+        assert_eq!(harness.pay_text(&text).await, "settled settled");
+        let (mut other, name) = (create_terminal(&harness, copy_keys), format!("@{START_DATE}"));
+        let result = other.pay_text(&copy).await;
+        assert!(result.ends_with(&format!("--repeat-list {name:?}")), "{result}");
+        assert_eq!(harness.ledger.compute_paid_total(), 30);
+        other.repeated_lists = vec![name];
+        assert_eq!(other.pay_text(&copy).await, "settled settled");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_of_two_concurrent_copies_with_different_ids_is_paid() {
+    let [text, copy] = ["wages", "wages-2"].map(|id| add_titles(id, DERIVED));
+    let harness = Harness::new();
+    let other = create_terminal(&harness, &[]);
+    tokio::join!(harness.pay_text(&text), other.pay_text(&copy));
+    assert_eq!(harness.ledger.compute_paid_total(), 30);
+}
+
+/// Known issue B812: it equals the next day's list of the same standing orders.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the copy paid its rows again")]
-async fn a_copy_with_a_new_id_at_another_path_pays_nothing() {
+async fn a_copy_with_a_new_id_and_a_new_date_pays_nothing() {
     let harness = Harness::new();
     assert_eq!(harness.pay_text(&add_titles("wages", DERIVED)).await, "settled settled");
-    create_terminal(&harness, &[]).pay_text(&add_titles("wages-2", DERIVED)).await;
+    harness.pay_text(&add_titles("wages-2", DERIVED).replace(START_DATE, "2027-01-09")).await;
     assert_eq!(harness.ledger.compute_paid_total(), 30, "the copy paid its rows again");
 }
 

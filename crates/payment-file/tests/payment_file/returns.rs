@@ -2,9 +2,10 @@
 
 use wulan_payment_file::iso20022::{DeliveryReader, Instruction};
 use wulan_payment_file::{Row, RowResult, pay_transaction};
-use wulan_types::{BankId, Date, Receipt};
+use wulan_types::{BankId, ConsortiumAction, Date, Receipt, ReferenceLimits, SECOND};
 
-use crate::harness::Harness;
+use crate::harness::{Harness, ONE_DAY, format_results};
+use crate::model_ledger::START_DATE;
 
 /// Returns a pacs.004 of `amount`, and its copy that also names the position of `credit`.
 pub fn format_returns(credit: &Receipt, amount: u64, date: Date, has_id: bool) -> [String; 2] {
@@ -42,4 +43,22 @@ impl Harness {
         let result = pay_transaction(&self.ledger, &row).await.ok()?;
         Some((row, result))
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_repeat_does_not_return_a_later_credit_with_the_same_name() {
+    let (harness, uetr) = (Harness::new(), "00000000-0000-4000-8000-000000000001");
+    let limits = ReferenceLimits { window_us: 3_600 * SECOND, capacity: 100 };
+    let receive_credit = |number| harness.ledger.0.lock().receive_credit_at(number, 30, uetr);
+    let action = ConsortiumAction::SetReferenceLimits { bank: BankId(1), limits };
+    harness.ledger.0.lock().apply_proposal(action);
+    let credit = receive_credit(1).unwrap();
+    let [text, _] = format_returns(&credit, 10, START_DATE.parse().unwrap(), false);
+    let (_, first) = harness.deliver_return(&text, &[credit]).await.unwrap();
+    harness.ledger.0.lock().pruned_height = first.position.unwrap().height;
+    tokio::time::advance(ONE_DAY).await;
+    let later_credit = receive_credit(2).unwrap();
+    let (_, repeat) = harness.deliver_return(&text, &[later_credit]).await.unwrap();
+    assert_eq!(format_results(&[repeat]), "unknown:content_not_comparable");
+    assert_eq!(harness.ledger.compute_paid_total(), 70);
 }
