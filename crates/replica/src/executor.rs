@@ -9,7 +9,7 @@ use std::sync::Arc;
 use wulan_ledger::{BlockExecution, Ledger, PrefetchedBatch, ReferenceReads};
 use wulan_types::{
     Batch, BatchId, Block, BlockHeader, BlockRows, Committee, Cut, DecisionRecord, Digest, Epoch,
-    Genesis, MerkleTree, Parameters, Refusal, Signable, Slot, Tip, compute_summary_digest,
+    Genesis, MerkleTree, Parameters, Refusal, Rules, Signable, Slot, Tip, compute_summary_digest,
 };
 
 use crate::chain::ChainState;
@@ -34,12 +34,23 @@ struct Frontier {
 }
 
 impl Frontier {
-    fn add_batches(&mut self, committee: &Committee, cut: &Cut, batches: &[Arc<Batch>]) {
+    fn add_batches(
+        &mut self,
+        committee: &Committee,
+        rules: Rules,
+        cut: &Cut,
+        batches: &[Arc<Batch>],
+    ) {
         for batch in batches {
             self.tips[usize::from(batch.id.lane)] = batch.id.get_tip();
         }
-        self.time =
-            self.clocks.advance_time(committee, self.time.ledger_time, cut.timestamp, batches);
+        self.time = self.clocks.advance_time(
+            committee,
+            rules,
+            self.time.ledger_time,
+            cut.timestamp,
+            batches,
+        );
     }
 }
 
@@ -147,8 +158,8 @@ impl Executor {
                 time: state.ledger_time.into(),
             },
         };
-        frontier.add_batches(committee, &cut, &batches);
         let (rules, common_rules_version) = (state.get_rules(), state.common_rules_version);
+        frontier.add_batches(committee, rules, &cut, &batches);
         let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale

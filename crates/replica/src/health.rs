@@ -258,8 +258,11 @@ impl HealthMonitor {
         let is_jump_blocking = jump.is_some_and(|jump| {
             !jump.is_hold_complete || has_clock_stepped || inputs.has_pending_requests
         });
-        let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
-        let next_time = state.ledger_time.saturating_add(step);
+        let step = match jump {
+            Some(jump) if state.ledger_time > 0 => jump.size_us,
+            _ => inputs.idle.get_idle_duration(),
+        };
+        let next_time = state.clocks.get_provisional_time(state.ledger_time).saturating_add(step);
         let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
         let is_block_overdue =
             now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;

@@ -78,6 +78,8 @@ pub(crate) struct IdleDetector {
     /// The ledger time of the latest certified block, and when that time was current.
     certified_time: Micros,
     advanced_at: Micros,
+    /// Equals `certified_time` once ledger time has started.
+    provisional_time: Micros,
     checked_at: Micros,
     /// When this process last certified a block, unless too few lanes have run since.
     certified_at: Option<Micros>,
@@ -221,18 +223,17 @@ impl IdleDetector {
         &mut self,
         context: &Context,
         mempool: &mut Mempool,
+        state: &ChainState,
         block: &Block,
         refusals: &mut Vec<(Digest, Refusal)>,
     ) {
         let (now, second) = (context.now, context.now / SECOND);
+        let time = state.clocks.get_provisional_time(block.header.ledger_time);
         self.remaining_delay_us = match self.certified_at {
-            _ if context.get_unix_time()
-                <= block.header.ledger_time.saturating_add(MAX_TIME_LAG) =>
-            {
-                0
-            }
-            Some(time) if !self.is_in_outage(now) => {
-                self.remaining_delay_us.saturating_sub(now.saturating_sub(time).min(MAX_BLOCK_GAP))
+            _ if context.get_unix_time() <= time.saturating_add(MAX_TIME_LAG) => 0,
+            Some(certified_at) if !self.is_in_outage(now) => {
+                let gap = now.saturating_sub(certified_at);
+                self.remaining_delay_us.saturating_sub(gap.min(MAX_BLOCK_GAP))
             }
             _ => MAX_REQUEST_DELAY + 4 * context.environment.get_quorum_round_trip(),
         };
@@ -249,14 +250,14 @@ impl IdleDetector {
         if self.request_count.1 >= BUSY_REQUEST_COUNT || block.entries.iter().any(needs_epoch) {
             self.record_activity(context);
         }
-        if block.header.ledger_time > self.certified_time {
+        if block.header.ledger_time > self.certified_time || self.certified_time == 0 {
             // While lanes are idle, the median may only move from one old timestamp to the next.
             // The clock tells when ledger time has instead stood still because it was ahead.
-            let step = block.header.ledger_time - self.certified_time;
-            let clock_lag = context.get_unix_time().saturating_sub(block.header.ledger_time);
+            let step = time.saturating_sub(self.provisional_time);
+            let clock_lag = context.get_unix_time().saturating_sub(time);
             let lag = now.saturating_sub(self.advanced_at).saturating_sub(step).min(clock_lag);
             self.advanced_at = if self.is_idle { now - lag } else { now };
-            self.certified_time = block.header.ledger_time;
+            (self.certified_time, self.provisional_time) = (block.header.ledger_time, time);
         }
         if self.is_idle && block.header.decision_digest.is_some() {
             // The learner takes a lane without a batch in a whole epoch for a failed one.

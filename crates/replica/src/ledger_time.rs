@@ -3,8 +3,8 @@
 //! Ledger time follows the median lane and never decreases, because an expiry is final. A wrong
 //! jump would therefore expire every request until the true time had caught up. So a jump is
 //! *pending* until the clocks have kept the new time for a while and a terminal's clock agrees.
-//! Meanwhile ledger time stands still and no request executes. The first time needs a terminal too,
-//! unless every member's clock agrees. See `journal/ledger-time.md`.
+//! Meanwhile ledger time stands still and no request executes. The first time needs a terminal too.
+//! See `journal/ledger-time.md`.
 //!
 //! Lanes idle, queue and stall, and their owners choose what they carry. So the cut's timestamp,
 //! which the voters have checked, bounds how far behind a request can execute.
@@ -15,8 +15,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use wulan_consensus::MAX_TIMESTAMP_LEAD;
 use wulan_types::{
-    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet, SECOND,
-    Signed, Threshold, get_fault_bound,
+    Batch, ClockReading, Committee, Control, MILLISECOND, Micros, ReplicaId, ReplicaSet, Rules,
+    SECOND, Signed, Threshold, get_fault_bound,
 };
 
 /// The largest step that needs no confirmation. It bounds the outage that a wrong one causes.
@@ -246,6 +246,7 @@ impl LaneClocks {
     pub fn advance_time(
         &mut self,
         committee: &Committee,
+        rules: Rules,
         previous: Micros,
         cut_timestamp: Micros,
         batches: &[Arc<Batch>],
@@ -257,8 +258,9 @@ impl LaneClocks {
         }
         if previous == 0 {
             let first_time = self.find_first_time();
-            let is_confirmed = self.count_near_lanes(first_time) == self.0.len()
-                || self.has_terminal_near(first_time);
+            let is_unanimous = self.count_near_lanes(first_time) == self.0.len();
+            let is_confirmed =
+                self.has_terminal_near(first_time) || (is_unanimous && !rules.confirms_first_time);
             return if is_confirmed { first_time } else { 0 }.into();
         }
         let has_readings = self.record_readings(committee, previous, batches);
@@ -305,7 +307,12 @@ impl LaneClocks {
 
     /// Returns whether ledger time has started, or only waits for a terminal to confirm the first.
     pub fn has_first_time(&self, ledger_time: Micros) -> bool {
-        ledger_time > 0 || self.find_first_time() > 0
+        self.get_provisional_time(ledger_time) > 0
+    }
+
+    /// Returns `ledger_time` once it has started, and before that the time that awaits confirmation.
+    pub fn get_provisional_time(&self, ledger_time: Micros) -> Micros {
+        if ledger_time > 0 { ledger_time } else { self.find_first_time() }
     }
 
     /// Returns the median if half of the clocks agree with it, and otherwise zero. While lanes lack

@@ -17,12 +17,14 @@ struct Lanes {
     cluster: TestCluster,
     clocks: LaneClocks,
     ledger_time: Micros,
+    rules: Rules,
 }
 
 impl Lanes {
     fn new() -> Self {
         let clocks = LaneClocks::new([START_TIME; 31].into_iter());
-        Self { cluster: TestCluster::new(31), clocks, ledger_time: START_TIME }
+        let rules = Rules::from_version(LATEST_RULES_VERSION);
+        Self { cluster: TestCluster::new(31), clocks, ledger_time: START_TIME, rules }
     }
 
     /// Executes one batch of each lane. Lane 0 carries `terminal_time`.
@@ -37,7 +39,8 @@ impl Lanes {
     }
 
     fn execute_batches(&mut self, batches: &[Arc<Batch>]) {
-        let time = self.clocks.advance_time(&self.cluster.committee, self.ledger_time, 0, batches);
+        let (committee, rules) = (&self.cluster.committee, self.rules);
+        let time = self.clocks.advance_time(committee, rules, self.ledger_time, 0, batches);
         self.ledger_time = time.ledger_time;
     }
 
@@ -322,9 +325,15 @@ fn payments_resume_after_a_confirmed_jump_is_corrected() {
     assert_recovery_after_correction(lanes);
 }
 
-/// The same open bug, without a terminal.
 #[test]
-#[should_panic(expected = "requests expire after the correction")]
+fn unanimous_clocks_start_ledger_time_under_version_5() {
+    let (clocks, rules) = (LaneClocks::new([0; 31].into_iter()), Rules::from_version(5));
+    let mut lanes = Lanes { clocks, ledger_time: 0, rules, ..Lanes::new() };
+    lanes.run_block(|_| START_TIME, None);
+    assert_eq!(lanes.ledger_time, START_TIME);
+}
+
+#[test]
 fn payments_resume_after_every_clock_was_ahead_at_the_first_start() {
     let clocks = LaneClocks::new([0; 31].into_iter());
     let mut lanes = Lanes { clocks, ledger_time: 0, ..Lanes::new() };

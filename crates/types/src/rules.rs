@@ -50,6 +50,8 @@ pub struct Rules {
     pub tolerates_clock_spread: bool,
     /// What a lane carries above its limit leaves the others at least a quarter of theirs.
     pub separates_lane_excess: bool,
+    /// The first ledger time needs a terminal's clock, also if all members' clocks agree.
+    pub confirms_first_time: bool,
 }
 
 impl Rules {
@@ -67,6 +69,7 @@ impl Rules {
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,
             separates_lane_excess: has_version_6,
+            confirms_first_time: has_version_6,
         }
     }
 }

@@ -81,12 +81,21 @@ impl Progress {
         }
         let is_confirmed = (self.ready_since)
             .is_some_and(|since| waiting_time >= since + since.min(MAX_CONFIRMATION_TIME));
+        let has_ledger_time = statuses.iter().all(|status| status.ledger_time > 0);
+        let is_idle_start_complete = world.queue.now >= world.plan.idle_start_us;
         match &world.stage {
-            Stage::Startup if world.queue.now < world.plan.idle_start_us => {}
-            Stage::Startup if is_settled || world.plan.skips_startup => {
+            Stage::Startup
+                if is_idle_start_complete
+                    && ((is_settled && has_ledger_time) || world.plan.skips_startup) =>
+            {
                 start_phases(world, terminals)
             }
-            Stage::Startup => waiting_time = world.queue.now,
+            Stage::Startup => {
+                waiting_time = world.queue.now;
+                if is_settled && !has_ledger_time && !world.plan.skips_startup {
+                    terminals.confirm_first_time(world)?;
+                }
+            }
             Stage::Recovery if is_settled => start_probing(world, terminals, &statuses)?,
             Stage::Probing { epoch, lane_positions, first_record_index, history_heights }
                 if is_settled =>

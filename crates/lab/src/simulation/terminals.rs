@@ -37,6 +37,7 @@ enum Pending {
     Lookup(RequestId),
     Resolution(AwaitedResolution),
     Summary { terminal: TerminalIndex, replica: ReplicaId },
+    TimeConfirmation,
 }
 
 pub(super) struct Terminals {
@@ -247,6 +248,16 @@ impl Terminals {
         self.flush_terminal(world, index)
     }
 
+    /// Submits a query, whose creation time starts the ledger time of a new cluster.
+    pub fn confirm_first_time(&mut self, world: &mut World) -> CheckResult {
+        let now = world.queue.now;
+        let ticket =
+            self.get_terminal(0).submit_query(now, UNIX_START + now, QueryKind::Currency, SECOND);
+        self.pending.insert((0, ticket), Pending::TimeConfirmation);
+        self.schedule_timer(world, 0, ticket);
+        self.flush_terminal(world, 0)
+    }
+
     /// Looks up the request of a record.
     pub fn submit_lookup(&mut self, world: &mut World, record_index: usize) -> CheckResult {
         let RequestRecord { terminal: index, created_at, .. } = self.records[record_index];
@@ -439,7 +450,7 @@ impl Terminals {
                 }
                 _ => {}
             },
-            (Pending::Lookup(_) | Pending::Summary { .. }, _) => {}
+            (Pending::Lookup(_) | Pending::Summary { .. } | Pending::TimeConfirmation, _) => {}
         }
         Ok(())
     }

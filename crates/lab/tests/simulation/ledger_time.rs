@@ -175,6 +175,32 @@ fn payments_resume_after_most_clocks_were_ahead_at_the_first_start() {
 }
 
 #[test]
+fn payments_resume_after_all_clocks_were_ahead_at_the_first_start() {
+    for replica_count in [4, 7] {
+        let plan = create_wrong_start_plan(replica_count, replica_count as u16, 3_600 * SECOND);
+        run_and_check_recovery_from(&plan, 3 * SECOND);
+    }
+}
+
+#[test]
+fn new_cluster_without_terminals_becomes_idle_and_stays_ready() {
+    let mut plan = create_phased_plan(4, &[(200 * SECOND, 0.0), (SECOND, 50.0)]);
+    plan.skips_startup = true;
+    let mut heights = Vec::new();
+    let outcome = run_scripted(&plan, |transit| {
+        if (100 * SECOND..199 * SECOND).contains(&transit.time) {
+            let status = (transit.get_status)(0).unwrap();
+            assert_eq!((status.problem, status.ledger_time), (None, 0), "at {}", transit.time);
+            heights.push(status.certified_height);
+        }
+    });
+    let block_count = heights.last().unwrap() - heights[0];
+    assert!(block_count < 40, "block_count: {block_count}");
+    let latency_ms = outcome.summary.phases[1].p999_ms.unwrap();
+    assert!(latency_ms < 1_500.0, "{latency_ms} ms");
+}
+
+#[test]
 fn new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_time() {
     let mut plan = create_phased_plan(4, &[(5 * SECOND, 0.0), (SECOND, 50.0)]);
     plan.skips_startup = true;

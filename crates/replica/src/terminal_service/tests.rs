@@ -484,7 +484,7 @@ fn requests_wait_for_several_blocks_while_ledger_time_is_stale() {
     let Fixture { context, mempool, executor, .. } = &mut fixture;
     let states = [10, 12, 13, 14, 15].map(|second| {
         context.now = second * SECOND;
-        detector.handle_certified(context, mempool, &block, &mut Vec::new());
+        detector.handle_certified(context, mempool, &executor.state, &block, &mut Vec::new());
         detector.is_ledger_time_stale(context, &executor.state)
     });
     assert_eq!(states, [true, true, true, true, false]);
@@ -502,7 +502,7 @@ fn requests_wait_after_a_short_stall_only_if_the_lanes_of_a_quorum_did_not_run()
         let mut detector = crate::idle::IdleDetector::new(4);
         let Fixture { context, mempool, executor, .. } = &mut fixture;
         detector.record_activity(context);
-        detector.handle_certified(context, mempool, &block, &mut Vec::new());
+        detector.handle_certified(context, mempool, &executor.state, &block, &mut Vec::new());
         let activity = crate::idle::Activity {
             stalled_lane_count: 0,
             has_pending_work: false,
