@@ -52,7 +52,7 @@ class Run:
         count = len(self.cores) - GATEWAY_CORE_COUNT
         cores = ",".join(map(str, self.cores[count:] if is_gateway else self.cores[:count]))
         arguments = ["taskset", "-c", cores, *map(str, command)]
-        process = subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
+        process = subprocess.Popen(arguments, stdout=subprocess.PIPE)
         self.cleanup.enter_context(process)
         self.cleanup.callback(process.terminate)
         return process
