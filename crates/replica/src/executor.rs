@@ -163,7 +163,7 @@ impl Executor {
         let height = state.height + self.tentative_blocks.len() as u64 + 1;
         // While the time is in doubt, requests get no entry. Their terminals send them again.
         let is_time_known = !frontier.time.is_stale
-            && frontier.clocks.find_pending_jump(frontier.time.ledger_time).is_none();
+            && !frontier.clocks.suspends_execution(frontier.time.ledger_time);
         // The same holds for the requests of an owner that ignores the pin of full replication.
         let permits_coding = !state.requires_full_batches
             || self.ledger.get_pinned_replication() != Some(wulan_types::Replication::Full);

@@ -251,6 +251,7 @@ impl HealthMonitor {
         let (state, own_id) = (inputs.state, inputs.context.keyring.own_id);
         let (own_state, lane) = (inputs.own_claim.state, &self.members[usize::from(own_id)]);
         let jump = state.clocks.find_pending_jump(state.ledger_time);
+        let time = state.clocks.get_provisional_time(state.ledger_time);
         let has_clock_stepped = self.agreed_clock_offset_us.is_some_and(|offset| {
             offset.abs_diff(inputs.context.environment.clock_offset_us) > MAX_CLOCK_STEP
         });
@@ -258,11 +259,8 @@ impl HealthMonitor {
         let is_jump_blocking = jump.is_some_and(|jump| {
             !jump.is_hold_complete || has_clock_stepped || inputs.has_pending_requests
         });
-        let step = match jump {
-            Some(jump) if state.ledger_time > 0 => jump.size_us,
-            _ => inputs.idle.get_idle_duration(),
-        };
-        let next_time = state.clocks.get_provisional_time(state.ledger_time).saturating_add(step);
+        let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
+        let next_time = time.saturating_add(step);
         let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
         let is_block_overdue =
             now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;
@@ -272,7 +270,7 @@ impl HealthMonitor {
             (inputs.context.keyring.has_retired_key(), Problem::RetiredKey),
             (!inputs.context.keyring.has_current_key(), Problem::UnknownKey),
             // No start, rejoin or catch-up ends during a stall, so they must not hide it.
-            (is_block_overdue && !has_quorum && state.ledger_time > 0, Problem::Stalled),
+            (is_block_overdue && !has_quorum && time > 0, Problem::Stalled),
             (own_state == ReplicaState::Starting, Problem::Starting),
             (own_state == ReplicaState::Rejoining, Problem::Rejoining),
             (own_state == ReplicaState::CatchingUp, Problem::CatchingUp),
@@ -285,10 +283,7 @@ impl HealthMonitor {
             ),
             (is_block_overdue, Problem::Stalled),
             (now > lane.lane_advanced_at + STALL_TIMEOUT, Problem::LaneStalled),
-            (
-                !state.clocks.has_first_time(state.ledger_time) || !lane.has_lane_advanced,
-                Problem::Starting,
-            ),
+            (time == 0 || !lane.has_lane_advanced, Problem::Starting),
             (is_jump_blocking, Problem::ClockJump),
             (
                 clock_error > inputs.context.genesis.parameters.validity_before_us,

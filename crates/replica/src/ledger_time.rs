@@ -251,6 +251,7 @@ impl LaneClocks {
         cut_timestamp: Micros,
         batches: &[Arc<Batch>],
     ) -> BlockTime {
+        let provisional_time = self.get_provisional_time(previous);
         let mut elapsed = vec![0; self.0.len()];
         for batch in batches {
             let lane = usize::from(batch.id.lane);
@@ -258,10 +259,13 @@ impl LaneClocks {
         }
         if previous == 0 {
             let first_time = self.find_first_time();
+            let step = first_time.saturating_sub(provisional_time);
+            let idle_us = if step > MAX_HEARTBEAT_GAP { step - IDLE_STEP_DURATION } else { 0 };
             let is_unanimous = self.count_near_lanes(first_time) == self.0.len();
             let is_confirmed =
                 self.has_terminal_near(first_time) || (is_unanimous && !rules.confirms_first_time);
-            return if is_confirmed { first_time } else { 0 }.into();
+            let ledger_time = if is_confirmed { first_time } else { 0 };
+            return BlockTime { ledger_time, idle_us, is_stale: false };
         }
         let has_readings = self.record_readings(committee, previous, batches);
         let trusted: Vec<_> = (self.0.iter())
@@ -289,18 +293,20 @@ impl LaneClocks {
         BlockTime { ledger_time, idle_us, is_stale }
     }
 
-    /// Returns the jump that suspends execution at `ledger_time`, if there is one.
+    /// Returns whether the clocks are too far ahead of `ledger_time` for requests to execute.
+    pub fn suspends_execution(&self, ledger_time: Micros) -> bool {
+        self.get_median().saturating_sub(ledger_time) > MAX_CLOCK_STEP
+    }
+
+    /// Returns the jump that suspends execution at `ledger_time`. The first time is no jump: it has
+    /// no size and no hold, and the first request confirms it.
     pub fn find_pending_jump(&self, ledger_time: Micros) -> Option<PendingJump> {
         let size_us = self.get_median().saturating_sub(ledger_time);
-        (size_us > MAX_CLOCK_STEP).then(|| {
+        (ledger_time > 0 && self.suspends_execution(ledger_time)).then(|| {
             let held_count = self.0.iter().filter(|lane| {
                 !lane.is_continuous(ledger_time) && lane.is_hold_complete(ledger_time)
             });
-            // The first time has no hold, since no earlier one tells the size of the jump.
-            let is_hold_complete = match ledger_time {
-                0 => self.find_first_time() > 0,
-                _ => held_count.count() > get_fault_bound(self.0.len()),
-            };
+            let is_hold_complete = held_count.count() > get_fault_bound(self.0.len());
             PendingJump { size_us, is_hold_complete }
         })
     }

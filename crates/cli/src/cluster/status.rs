@@ -143,9 +143,12 @@ fn format_status(status: &NodeStatus, address: SocketAddr) -> String {
             if is_outdated { "; the cluster may be further" } else { "" }
         ),
         format!(
-            "  height     {} at {}; snapshot at {}",
+            "  height     {} {}; snapshot at {}",
             replica.certified_height,
-            format_time(replica.ledger_time),
+            match replica.ledger_time {
+                0 => "before ledger time starts".to_owned(),
+                time => format!("at {}", format_time(time)),
+            },
             replica.snapshot_height
         ),
         format!(

@@ -92,7 +92,7 @@ impl Progress {
             }
             Stage::Startup => {
                 waiting_time = world.queue.now;
-                if is_settled && !has_ledger_time && !world.plan.skips_startup {
+                if open_count == 0 && !has_ledger_time && !world.plan.skips_startup {
                     terminals.confirm_first_time(world)?;
                 }
             }

@@ -18,10 +18,6 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         (None, _) if replica.replica_id.is_none() => {
             "ready: it observes, and serves proved reads".into()
         }
-        (None, Some(_)) if replica.ledger_time == 0 => {
-            "ready: it votes; ledger time starts once a terminal's clock or all members' agree"
-                .into()
-        }
         (None, Some(jump)) => format!(
             "ready: it votes; a terminal's clock must confirm that the clocks jumped by {}",
             format_duration(jump.size_us)
@@ -146,6 +142,9 @@ fn describe_problem(problem: Problem, status: &NodeStatus) -> String {
             executes until that is confirmed or corrected",
             format_duration(replica.pending_jump.map_or(0, |jump| jump.size_us))
         ),
+        Problem::ClockSkewed if replica.ledger_time == 0 => {
+            "its clock differs from most members' clocks".into()
+        }
         Problem::ClockSkewed => format!(
             "its clock is {} {} ledger time",
             format_duration(status.time.abs_diff(replica.ledger_time)),
