@@ -259,8 +259,10 @@ impl HealthMonitor {
         let is_jump_blocking = jump.is_some_and(|jump| {
             !jump.is_hold_complete || has_clock_stepped || inputs.has_pending_requests
         });
-        let step = jump.map_or(inputs.idle.get_idle_duration(), |jump| jump.size_us);
-        let next_time = time.saturating_add(step);
+        let next_time = match jump {
+            Some(jump) => time.saturating_add(jump.size_us),
+            None => time.max(inputs.idle.estimate_next_time()),
+        };
         let clock_error = inputs.context.environment.get_unix_time(now).abs_diff(next_time);
         let is_block_overdue =
             now >= inputs.certifier.certified_at.max(self.idle_at) + STALL_TIMEOUT;

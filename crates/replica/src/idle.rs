@@ -106,6 +106,12 @@ impl IdleDetector {
         self.unoccupied_at.saturating_sub(self.advanced_at)
     }
 
+    /// Returns the time that a block would get now. The idle duration is measured from the latest
+    /// certified block, so it must not be added to the time of a later executed one.
+    pub fn estimate_next_time(&self) -> Micros {
+        self.provisional_time.saturating_add(self.get_idle_duration())
+    }
+
     /// Keeps the replica active for `idle_timeout_us`.
     pub fn record_activity(&mut self, context: &Context) {
         self.active_until = context.now.saturating_add(context.config.idle_timeout_us);

@@ -220,6 +220,16 @@ fn leader_that_fails_during_a_pause_is_replaced() {
     }
 }
 
+/// Each heartbeat moves ledger time by 30 s, and is executed before it is certified.
+#[test]
+fn idle_replica_reports_no_skew_while_a_heartbeat_block_awaits_its_certificate() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 200 * SECOND);
+    plan.scenario.phases[0].rate = Rate::Constant(0.0);
+    run_scripted(&plan, |transit| {
+        assert_eq!((transit.get_status)(0).unwrap().problem, None, "at {}", transit.time);
+    });
+}
+
 #[test]
 fn idle_cluster_that_loses_its_quorum_reports_a_stall() {
     let mut plan = create_paused_plan(PBFT, 40.0, 2.0);

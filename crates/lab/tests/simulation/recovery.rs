@@ -25,37 +25,45 @@ fn saved_requests_survive_repeated_power_loss_of_all_replicas() {
 }
 
 /// In the second run, requests keep the survivors from becoming idle, which would stop their timers.
+/// Checks an outage from `start` on, and returns whether the two survivors requested a view in it.
+/// They request none if their epoch's last slot has committed, and only its certificate is missing.
+fn check_long_outage(policy: Policy, start: Micros) -> bool {
+    const END: Micros = 120 * SECOND;
+    let mut plan = create_plan(4, policy, END);
+    add_disruption(&mut plan, start..END, create_fault(FaultKind::Crash, &[0, 1]));
+    plan.scenario.phases[0].rate = Rate::Constant(0.0);
+    assert!(run_checked(&plan).recovery_time < 2 * SECOND);
+
+    plan.scenario.phases[0].rate = Rate::Constant(2.0);
+    let (mut requested_at, mut stalled_height, mut resumed_at) = (None, 0, None);
+    let outcome = run_scripted_plan(&plan, |transit| match &transit.message {
+        PeerMessage::Consensus {
+            message: Message::ViewRequest { .. } | Message::ChainStatus(_),
+            ..
+        } if transit.time < END => requested_at = Some(transit.time),
+        PeerMessage::Progress(progress) if transit.time < END => {
+            stalled_height = progress.certified_height
+        }
+        PeerMessage::Progress(progress) if resumed_at.is_none() => {
+            resumed_at = (progress.certified_height > stalled_height + 5).then_some(transit.time);
+        }
+        _ => {}
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    assert!(
+        requested_at.is_none_or(|time| time > END - 10 * SECOND),
+        "{policy} last requested a view at {requested_at:?}"
+    );
+    assert!(resumed_at.unwrap() < END + 2 * SECOND, "{policy} resumed at {resumed_at:?}");
+    requested_at.is_some()
+}
+
 #[test]
 fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
-    const END: Micros = 120 * SECOND;
     for policy in [ProtocolKind::Pbft, ProtocolKind::HotStuff2].map(Policy::Fixed) {
-        let mut plan = create_plan(4, policy, END);
-        add_disruption(&mut plan, SECOND..END, create_fault(FaultKind::Crash, &[0, 1]));
-        plan.scenario.phases[0].rate = Rate::Constant(0.0);
-        assert!(run_checked(&plan).recovery_time < 2 * SECOND);
-
-        plan.scenario.phases[0].rate = Rate::Constant(2.0);
-        let (mut requested_at, mut stalled_height, mut resumed_at) = (0, 0, None);
-        let outcome = run_scripted_plan(&plan, |transit| match &transit.message {
-            PeerMessage::Consensus {
-                message: Message::ViewRequest { .. } | Message::ChainStatus(_),
-                ..
-            } if transit.time < END => requested_at = transit.time,
-            PeerMessage::Progress(progress) if transit.time < END => {
-                stalled_height = progress.certified_height
-            }
-            PeerMessage::Progress(progress) if resumed_at.is_none() => {
-                resumed_at =
-                    (progress.certified_height > stalled_height + 5).then_some(transit.time);
-            }
-            _ => {}
-        });
-        assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
-        assert!(
-            requested_at > END - 10 * SECOND,
-            "{policy} last requested a view at {requested_at}"
-        );
-        assert!(resumed_at.unwrap() < END + 2 * SECOND, "{policy} resumed at {resumed_at:?}");
+        let has_requests = [0, 40, 80]
+            .map(|offset_ms| check_long_outage(policy, SECOND + offset_ms * SECOND / 1_000));
+        assert!(has_requests.contains(&true), "{policy} requested no view");
     }
 }
 
