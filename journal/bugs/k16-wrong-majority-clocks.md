@@ -18,19 +18,23 @@ until that member or a terminal appears. A liar can impose that too.
 | Let ledger time decrease until the first request | Headers promise that it never does, the store searches blocks by it, and absences are not recorded, so no replicated rule knows that none was signed. |
 | A time in the genesis, from which the first time is a jump | Every bank builds the genesis itself and must get the same digest, so the time would have to be an option. |
 
-**Always waiting for a terminal** also covers a start with all clocks ahead, unless a terminal or a liar agrees with them. It was built in two variants, and
+**Always waiting for a terminal** also covers a start with all clocks ahead, unless a terminal or a liar agrees with them. It was first built in two variants that were
 not kept. These are single runs of four processes without a terminal, from 45 to 105 s after the first start:
 
 | Variant | Log growth in that minute | Epoch | Snapshot |
 |---|---|---|---|
-| Today | 5.7 KB | 36 | Yes |
+| Version 4 | 5.7 KB | 36 | Yes |
 | Always wait | 1.6 MB, which is 2.3 GB a day | 3 | No |
 | Always wait, and allow idleness at ledger time 0 | 5.3 KB | 1 | No |
 
-The second fixes the case with all clocks ahead, and its first payment took 23 ms. But 8 of 262 simulator tests failed. In one, an idle replica was not ready, and
-reported a skewed clock instead of a path that drops large messages. In another, a jump of all clocks was not reported. The other six were not diagnosed.
-So a fix is possible, once health checks and timers work without ledger time. That changes every first start, whereas the bug
-needs every bank's clock to be wrong, and costs the initialisation of a cluster that has executed nothing.
+The second fixed the case with all clocks ahead, but 8 of 262 simulator tests failed, because health checks and timers needed ledger time.
+
+**Under rules version 6 the first time always needs a terminal.** Until then, the median that awaits confirmation is a *provisional time*, which may decrease.
+Epochs, idleness and health use it, and nothing that a terminal can see does. So a new cluster is ready, becomes idle and decides as before.
+A first variant without that showed another status and no decisions on every new cluster, which the dashboard's tests noticed.
+
+It costs a snapshot before the first request or query, and `ledger_time` is 0 until then. The first request to an idle new cluster is ordered twice.
+The simulator's startup now includes a query, which shifts every run's timing.
 
 ## A confirmed jump
 
@@ -50,4 +54,5 @@ So a confirmed jump has no fix that keeps both the finality of absences and the 
 
 `payments_resume_after_a_wrong_first_time_is_corrected` and `payments_resume_after_most_clocks_were_ahead_at_the_first_start` failed before the fix.
 `new_cluster_with_a_member_down_is_ready_and_its_first_request_starts_ledger_time` covers the wait.
-`payments_resume_after_a_confirmed_jump_is_corrected` and `payments_resume_after_every_clock_was_ahead_at_the_first_start` are expected to fail.
+`payments_resume_after_every_clock_was_ahead_at_the_first_start` was expected to fail before version 6. `payments_resume_after_all_clocks_were_ahead_at_the_first_start` and
+`new_cluster_without_terminals_becomes_idle_and_stays_ready` simulate it. `payments_resume_after_a_confirmed_jump_is_corrected` is expected to fail.
