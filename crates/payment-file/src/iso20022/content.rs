@@ -15,6 +15,7 @@ const TIME_ELEMENTS: [&str; 5] =
 /// The group header states these for each transaction that lacks them.
 const INHERITED_ELEMENTS: [&str; 3] = ["PmtTpInf", "InstgAgt", "InstdAgt"];
 const REMITTANCE_ELEMENTS: [&str; 2] = ["RmtInf", "RltdRmtInf"];
+const UNDERLYING_REMITTANCE_PREFIX: &str = "UndrlygCstmrCdtTrf/RmtInf/";
 const CREDITOR_REFERENCE_PATH: &str = "RmtInf/Strd/CdtrRefInf/Ref";
 
 /// Returns one spelling for all that mean the same value.
@@ -57,14 +58,27 @@ pub fn compute_content_tag(header: &Record, transaction: &Record) -> ContentTag 
     ContentTag { rule: ContentRule::ISO_TRANSACTION, digest }
 }
 
+/// Returns the text that a statement shows of a decrypted message.
+pub fn format_remittance(kind: MessageKind, transaction: &Record) -> String {
+    format_fields(kind, transaction, true)
+}
+
+/// Returns the remittance on a ledger without encryption. Every member reads it, and an import compares
+/// it with that of an earlier release, so it omits a cover payment's underlying transfer.
+pub fn format_plaintext_remittance(kind: MessageKind, transaction: &Record) -> String {
+    format_fields(kind, transaction, false)
+}
+
 /// Returns a line for each value of the remittance information. Unstructured text and creditor
 /// references stand alone, and any other value follows its path.
-pub fn format_remittance(kind: MessageKind, transaction: &Record) -> String {
+fn format_fields(kind: MessageKind, transaction: &Record, includes_underlying: bool) -> String {
     if kind == MessageKind::Return {
         return Vec::from_iter(transaction.list_texts("RtrRsnInf/AddtlInf")).join("\n");
     }
-    let fields = (transaction.list_all_fields())
-        .filter(|field| REMITTANCE_ELEMENTS.contains(&field.get_top_name()));
+    let fields = transaction.list_all_fields().filter(|field| {
+        REMITTANCE_ELEMENTS.contains(&field.get_top_name())
+            || (includes_underlying && field.path.starts_with(UNDERLYING_REMITTANCE_PREFIX))
+    });
     let is_plain = |field: &Field| ["RmtInf/Ustrd", CREDITOR_REFERENCE_PATH].contains(&field.path);
     let fields =
         Vec::from_iter(fields.filter(|field| is_plain(field) || !field.text.trim().is_empty()));
@@ -85,4 +99,12 @@ pub fn format_remittance(kind: MessageKind, transaction: &Record) -> String {
         });
     }
     lines.join("\n")
+}
+
+#[test]
+fn a_statement_has_the_remittance_of_a_cover_payments_underlying_transfer() {
+    let text = r#"<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.009.001.08"><FICdtTrf><GrpHdr><MsgId>M</MsgId></GrpHdr>
+<CdtTrfTxInf><UndrlygCstmrCdtTrf><Dbtr><Nm>Buyer</Nm></Dbtr><RmtInf><Ustrd>INV-4711</Ustrd></RmtInf></UndrlygCstmrCdtTrf></CdtTrfTxInf></FICdtTrf></Document>"#;
+    let document = super::Document::parse_remittance(text).unwrap();
+    assert_eq!(document.format_text(), "UndrlygCstmrCdtTrf/RmtInf/Ustrd: INV-4711");
 }

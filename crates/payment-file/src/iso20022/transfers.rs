@@ -8,7 +8,7 @@ use wulan_types::AccountId;
 
 use super::account_map::normalize_identifier;
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent, find_identifiers};
-use super::content::format_remittance;
+use super::content::format_plaintext_remittance;
 use super::fault::{UNKNOWN_AGENT, WRONG_ACCOUNT_NUMBER, WithCode};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
@@ -126,7 +126,7 @@ pub fn read_transfers(
     let identity = read_transactions(reader, rules, |[_, record], transaction| {
         let transaction = transaction?;
         let mut row = create_row(&transaction, account_map)?;
-        row.payment.remittance = format_remittance(transaction.kind, record);
+        row.payment.remittance = format_plaintext_remittance(transaction.kind, record);
         let [instruction, end_to_end, id] =
             ["PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"].map(|path| record.get_id(path));
         fill_cells(&mut cells, &row.payment, [instruction?, end_to_end?, id?, ""]);
