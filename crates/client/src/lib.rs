@@ -16,6 +16,7 @@ mod currency;
 mod day_heights;
 mod earlier_credits;
 mod encryption;
+mod epochs;
 mod key_refresh;
 mod liquidity;
 mod observer;

@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod activation;
 mod audit;
 mod block_secrets;
 mod business_day;
