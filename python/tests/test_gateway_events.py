@@ -3,12 +3,14 @@
 import os
 import shutil
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 from hub import Hub, run_gateway
 from iso_messages import create_uetr, format_pacs_008
 from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
+from test_encryption_keys import wait_for_directories
 
 JAVA_PARSER = """
 public class Parser {
@@ -73,3 +75,20 @@ def test_an_event_waits_for_the_published_reading_key(network, tmp_path, number,
             assert (response.status, cause in response.read().decode()) == (503, True)
         shutil.copy(home / "reading.key", copy)
         assert hub.find_event("payment", create_uetr(number)).get("content") == "message"
+
+
+def test_health_fails_once_a_missing_key_is_published(network, tmp_path):
+    """A client's cached directory lasts a minute, and the gateway's settings 3 s."""
+    home, copy = network.directory / "bank-3", tmp_path / "reading.key"
+    shutil.copy(home / "reading.key", copy)
+    with run_gateway(network, "--without-tls", "--reading-key", copy, bank=3) as url:
+        network.run_command("keygen", "--reading-key", home / "reading.key")
+        network.run_command("admin", "publish-keys", key_path=home / "admin.key")
+        wait_for_directories(network)
+        # Each call after this pause needs new settings, so the count does not depend on speed.
+        for _ in range(5):
+            with Hub(url).send_call("/health") as response:
+                if "has published" in response.read().decode():
+                    return
+            time.sleep(3)
+    pytest.fail("/health has not noticed the published key")

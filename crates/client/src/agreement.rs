@@ -16,7 +16,7 @@ use crate::pruning::get_first_height;
 use crate::{Client, ClientError};
 
 /// How long a poll waits for its first f + 1 replicas, and before it repeats an answered query.
-const POLL_DELAY: Duration = Duration::from_millis(250);
+pub(crate) const POLL_DELAY: Duration = Duration::from_millis(250);
 /// How long a poll waits for all replicas, where any one of them may improve its answer.
 pub(crate) const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
 

@@ -154,8 +154,10 @@ impl Terminal {
     async fn refresh_settings(&self) -> Result<Arc<Settings>, RunError> {
         let (ledger, read_at) = (&self.ledgers[0], Instant::now());
         let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
-        let (rules, directory) =
-            tokio::try_join!(MessageRules::read_ledger(ledger), read_directory)?;
+        // `/health` compares the result with the reading keys.
+        let refresh_keys = async { Ok(ledger.client.refresh_key_directory().await?) };
+        let (rules, directory, _) =
+            tokio::try_join!(MessageRules::read_ledger(ledger), read_directory, refresh_keys)?;
         if !rules.is_encrypted {
             Err(anyhow!(
                 "every member could read the messages; see `wulan admin propose require-encryption`"

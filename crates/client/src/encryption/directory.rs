@@ -1,13 +1,18 @@
 //! Fetches the key directory when the cached one is stale.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::time::Duration;
 
-use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use wulan_types::{KeyDirectory, Micros, QueryAnswer, QueryKind};
+use futures_util::stream::FuturesUnordered;
+use futures_util::{FutureExt, StreamExt};
+use tokio::time::{Instant, timeout_at};
+use wulan_types::{Height, KeyDirectory, Micros, QueryAnswer, QueryKind, Threshold};
 
 use super::directory_cache::{KEY_REFRESH_INTERVAL, MAX_DIRECTORY_AGE};
+use crate::agreement::POLL_DELAY;
 use crate::clock::get_unix_time;
 use crate::{Client, ClientError};
 
@@ -31,6 +36,42 @@ impl Client {
     /// Like [`Self::read_key_directory`], but always asks the replicas.
     pub async fn refresh_key_directory(&self) -> Result<Arc<KeyDirectory>, ClientError> {
         self.poll_key_directory(get_unix_time()).await.map(|()| self.0.cluster.get_key_directory())
+    }
+
+    /// Returns a directory that is no older than block `height`. The f + 1 replicas of any other read
+    /// may be faulty or lag.
+    pub async fn read_key_directory_after(
+        &self,
+        height: Height,
+    ) -> Result<Arc<KeyDirectory>, ClientError> {
+        // The directory's answer has no height, so each replica first shows that it has the block.
+        let ask_replica = |replica, delay| async move {
+            tokio::time::sleep(delay).await;
+            let send_query = |kind| self.send_query_to(kind, Some(replica));
+            let answer = match send_query(QueryKind::LatestSummary).await {
+                Ok(QueryAnswer::Summary(latest)) if latest.get_height() >= height => {
+                    send_query(QueryKind::KeyDirectory).await.ok()
+                }
+                _ => None,
+            };
+            (replica, answer)
+        };
+        let committee = self.0.cluster.get_committee();
+        let mut queries: FuturesUnordered<_> =
+            committee.get_ids().map(|id| ask_replica(id, Duration::ZERO)).collect();
+        let (mut directories, deadline) =
+            (BTreeMap::new(), Instant::now() + self.get_query_timeout());
+        while let Ok(Some((replica, answer))) = timeout_at(deadline, queries.next()).await {
+            if let Some(QueryAnswer::KeyDirectory(directory)) = answer {
+                directories.insert(replica, directory.clone());
+                let count = directories.values().filter(|&other| *other == directory).count();
+                if count >= committee.get_threshold(Threshold::ExecutionResult) {
+                    return Ok(directory);
+                }
+            }
+            queries.push(ask_replica(replica, POLL_DELAY));
+        }
+        Err(ClientError::Timeout)
     }
 
     /// Returns whether [`Self::read_key_directory`] would return without waiting.

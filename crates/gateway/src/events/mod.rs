@@ -141,7 +141,8 @@ impl EventStream {
                     let bank = self.terminal.get_bank();
                     // The hub would book an unreadable event for good, and never get its message.
                     if has_unreadable_credit(verified, bank) {
-                        let directory = self.client.refresh_key_directory().await?;
+                        let height = verified.page.rows.last().map_or(0, |row| row.position.height);
+                        let directory = self.client.read_key_directory_after(height).await?;
                         self.client.get_remittance_keys().check_reading_key(&directory, bank)?;
                         verified.invalid_envelope_positions.clear();
                         for (row, remittance) in
