@@ -1,12 +1,16 @@
 //! Receipts, statements and positions whose signer has replaced its keys.
 
 use std::fs;
+use std::io::Write;
 use std::path::Path;
+use std::process::Command;
 
 use serde_json::Value;
 use wulan_types::*;
 
-use crate::harness::{Testnet, create_command, expect_error, run_wulan, submit_proposal};
+use crate::harness::{
+    ProcessGroup, Testnet, create_command, expect_error, run_wulan, submit_proposal, wait_until,
+};
 
 /// Returns the signatures of members 2 and 3, with the keys of the genesis.
 fn sign_value(path: &Path, value: &impl Signable) -> SignatureSet {
@@ -120,4 +124,33 @@ fn a_statement_that_a_retired_key_could_have_forged_needs_a_confirmation() {
     run_wulan(path, "statement 0-1 --day 1 --output new.json", 0);
     fs::remove_file(currency_path).unwrap();
     assert_eq!(verify_offline(path, "verify-statement new.json"), (Some(0), false));
+}
+
+/// A FIFO stops the audit after it has opened the blocks, and before it reads the key changes.
+#[test]
+fn an_audit_passes_although_its_replicas_key_is_retired_meanwhile() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let testnet = Testnet::start_cluster(path);
+    testnet.wait_for_equal_state(path);
+    let fifo_path = path.join("bank-0/genesis.changes.json");
+    assert!(Command::new("mkfifo").arg(&fifo_path).status().unwrap().success());
+    let mut audit = ProcessGroup::spawn_command(&mut create_command(path, "audit"));
+    let mut fifo = fs::OpenOptions::new().write(true).open(&fifo_path).unwrap();
+    fs::remove_file(&fifo_path).unwrap();
+
+    submit_proposal(path, "replace-keys --bank 0 --new-replica-key new.key", 1..4, 0);
+    testnet.stop_cluster();
+    let key_path = path.join("bank-0/replica.key");
+    fs::rename(path.join("new.key"), &key_path).unwrap();
+    let testnet = Testnet::start_cluster(path);
+    testnet.wait_for_equal_state(path);
+    // With a member's key, the audit would trust the data directory.
+    fs::remove_file(key_path).unwrap();
+    wait_until("a new audit passes", || {
+        create_command(path, "audit").output().unwrap().status.success()
+    });
+    fifo.write_all(&fs::read(path.join("bank-0/data/key-changes.json")).unwrap()).unwrap();
+    drop(fifo);
+    assert_eq!(audit.wait_for_exit(), Some(0));
 }

@@ -48,6 +48,7 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         printer.print_note(&format!("Continuing after height {}.", totals.last_height));
     }
     let (mut printed_heights, mut last_totals) = (None, None::<report::AuditTotals>);
+    let mut retried_height = None;
     loop {
         let history = match (source.open_audited_history(), &last_totals) {
             (Err(error), Some(totals)) => {
@@ -79,6 +80,15 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         {
             printer.print_note(&gap.to_string());
             checkpoint = None;
+            continue;
+        }
+        // A key change during the pass can retire the signers of the last block that it has opened.
+        if let (Ok(()), Some(height)) = (&result, audit.totals.first_unproven_height)
+            && retried_height.replace(height) != Some(height)
+            && source
+                .open_audited_history()
+                .is_ok_and(|own| own.read_verified_block(height).is_some())
+        {
             continue;
         }
         if result.is_err() || printed_heights.as_ref() != Some(&audit.verified_heights) {
