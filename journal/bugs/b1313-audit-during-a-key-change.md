@@ -8,6 +8,8 @@
 
 **Fix.** Before that verdict, the audit opens the history again. If that proves the block, it continues from its checkpoint.
 
+**What remains.** That race was not the only one. With the fix, three runs of the same load still had that verdict in 4 of 398, 0 of 311 and 0 of 469 audits. Those were not traced. A replica with a retired key may hold a change without its block, and the verdict is then true.
+
 **Cost.** One more opening of the history before such a verdict.
 
 **Test.** `an_audit_passes_although_its_replicas_key_is_retired_meanwhile`.
