@@ -18,6 +18,8 @@ use crate::budget::{MemoryBudget, Reservation};
 /// Reading pauses while this many signatures await verification, so that one connection cannot
 /// fill the queue. The first value holds until the connection has shown an enrolled key.
 const UNVERIFIED_LIMITS: (usize, usize) = (64, 1_024);
+/// A command sends a query for key changes, one for the key directory, and its request.
+const INITIAL_MESSAGE_COUNT: u32 = 4;
 const MAX_INVALID_SIGNATURES: u32 = 16;
 /// A connection is closed when its unsent replies exceed this.
 const MAX_OUTBOX_BYTES: usize = 32 * 1024 * 1024;
@@ -58,6 +60,7 @@ pub(crate) struct Session {
     change: Notify,
     unverified_count: AtomicUsize,
     invalid_count: AtomicU32,
+    initial_count: AtomicU32,
     refusal_count: AtomicU32,
     pub(super) closure: CancellationToken,
     outbox_budget: MemoryBudget,
@@ -86,6 +89,7 @@ impl Session {
             change: Notify::new(),
             unverified_count: AtomicUsize::new(0),
             invalid_count: AtomicU32::new(0),
+            initial_count: AtomicU32::new(0),
             refusal_count: AtomicU32::new(0),
             closure: CancellationToken::new(),
             outbox_budget,
@@ -96,6 +100,12 @@ impl Session {
 
     pub fn is_authenticated(&self) -> bool {
         self.served_at.load(Relaxed) != 0
+    }
+
+    /// Counts a message, and returns whether it is one of the first `INITIAL_MESSAGE_COUNT`.
+    pub fn claim_initial_message(&self) -> bool {
+        let increment = |count| (count < INITIAL_MESSAGE_COUNT).then_some(count + 1);
+        self.initial_count.fetch_update(Relaxed, Relaxed, increment).is_ok()
     }
 
     pub fn has_sent_invalid_signature(&self) -> bool {

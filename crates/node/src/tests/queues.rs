@@ -129,8 +129,8 @@ fn peers_keep_their_share_of_a_slow_iteration() {
     }
 }
 
-#[test]
-fn flood_of_one_bank_neither_fills_the_verifier_nor_delays_another_bank() {
+/// With `has_banks`, both connections are established. Otherwise neither has shown a key.
+fn check_flood(has_banks: bool) {
     let fixture = Fixture::new();
     let sessions = crate::SessionRegistry::new(
         &Default::default(),
@@ -143,8 +143,11 @@ fn flood_of_one_bank_neither_fills_the_verifier_nor_delays_another_bank() {
     let [flooder, other] = [0, 1].map(|bank| {
         let registration = sessions.register_connection();
         let connection = registration.session.id;
-        registration.session.served_at.store(1, std::sync::atomic::Ordering::Relaxed);
-        sessions.deliver_reply(crate::terminals::Reply::Bank { connection, bank: BankId(bank) });
+        if has_banks {
+            registration.session.served_at.store(1, std::sync::atomic::Ordering::Relaxed);
+            sessions
+                .deliver_reply(crate::terminals::Reply::Bank { connection, bank: BankId(bank) });
+        }
         registration
     });
     let message = ClientMessage::Request(fixture.sign_request(1, 100_000));
@@ -155,5 +158,17 @@ fn flood_of_one_bank_neither_fills_the_verifier_nor_delays_another_bank() {
     assert!(refusal_counts[0] > 100 && refusal_counts[1] == 0, "{refusal_counts:?}");
     fixture.verifier.start_workers(1).unwrap();
     let is_other = |event: &Event| matches!(event, Event::Request { connection, .. } if *connection == other.session.id);
-    assert!(fixture.wait_for_events(2)[..2].iter().any(is_other));
+    // The flood's first four messages have the share of new connections too.
+    let count = if has_banks { 2 } else { 10 };
+    assert!(fixture.wait_for_events(count)[..count].iter().any(is_other));
+}
+
+#[test]
+fn flood_of_one_bank_neither_fills_the_verifier_nor_delays_another_bank() {
+    check_flood(true);
+}
+
+#[test]
+fn flood_without_a_key_neither_fills_the_verifier_nor_delays_a_new_connection() {
+    check_flood(false);
 }

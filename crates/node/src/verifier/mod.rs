@@ -15,7 +15,7 @@ use wulan_replica::Event;
 use wulan_types::{BatchId, ClientMessage, Committee, Digest, Refusal, ReplicaId};
 
 pub use self::member_work::MemberWork;
-use self::pool::Pool;
+use self::pool::{Pool, Sender};
 use self::work::{Work, verify_group};
 use crate::activity::Activity;
 use crate::clock::{Clock, get_unix_time};
@@ -112,8 +112,12 @@ impl Verifier {
         let signature_count = work.get_signature_count();
         session.start_verification(signature_count);
         self.trace_work(Milestone::Received, &work);
-        let bank = session.bank.get().copied();
-        if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(bank, work) {
+        let sender = match session.bank.get() {
+            Some(&bank) => Sender::Bank(bank),
+            None if session.claim_initial_message() => Sender::New,
+            None => Sender::Unknown,
+        };
+        if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(sender, work) {
             session.finish_verification(signature_count, true);
             let digest = message.compute_digest(&self.committee.read().cluster_id);
             session.send_refusal(digest, Refusal::Busy);

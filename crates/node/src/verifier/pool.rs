@@ -25,12 +25,22 @@ const LARGE_GROUP_SIZE: usize = 2_048;
 /// From this tick interval on, CPU time counts for more than the delay of a large group.
 const LARGE_GROUP_INTERVAL: Duration = Duration::from_millis(20);
 
+/// The connections that share a part of the queue.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Sender {
+    Bank(BankId),
+    /// Those without a bank that have sent only a few messages, as a command has.
+    New,
+    /// Those without a bank that have sent more. A flood without a key leaves it only by a handshake.
+    Unknown,
+}
+
 #[derive(Default)]
 struct State {
     /// Every lane's votes may wait for these, so they go first.
     member_works: VecDeque<Work>,
     /// The connections' banks get equally many signatures, so that one's flood delays no other.
-    terminal_works: FairQueue<Option<BankId>, Work>,
+    terminal_works: FairQueue<Sender, Work>,
     signature_count: usize,
     /// Workers that are verifying a group.
     active_count: usize,
@@ -46,9 +56,9 @@ impl State {
     }
 
     fn pop_terminal_work(&mut self) -> Option<Work> {
-        let bank = self.terminal_works.find_next_key()?;
-        let work = self.terminal_works.pop_front(bank)?;
-        self.terminal_works.charge_time(bank, work.get_signature_count() as u64);
+        let sender = self.terminal_works.find_next_key()?;
+        let work = self.terminal_works.pop_front(sender)?;
+        self.terminal_works.charge_time(sender, work.get_signature_count() as u64);
         Some(work)
     }
 
@@ -89,14 +99,14 @@ impl Pool {
         }
     }
 
-    /// Queues `work`, or returns it if `bank` has its share of the queue.
-    pub fn push_terminal_work(&self, bank: Option<BankId>, work: Work) -> Option<Work> {
+    /// Queues `work`, or returns it if `sender` has its share of the queue.
+    pub fn push_terminal_work(&self, sender: Sender, work: Work) -> Option<Work> {
         let mut state = self.state.lock();
-        if !state.terminal_works.has_space(bank, TERMINAL_QUEUE_BYTES) {
+        if !state.terminal_works.has_space(sender, TERMINAL_QUEUE_BYTES) {
             return Some(work);
         }
         state.signature_count += work.get_signature_count();
-        state.terminal_works.push_back(bank, work.get_terminal_bytes(), work);
+        state.terminal_works.push_back(sender, work.get_terminal_bytes(), work);
         self.wake_worker(state);
         None
     }
