@@ -14,6 +14,7 @@ Banks install 0.6.0 one at a time, so a fix that changes a block's result waits 
 | `replaces_slowing_leaders` | [K30](bugs/k30-bounded-slowdowns.md) | Each member's usual latency, and a back-off |
 | `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
 | `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
+| `renews_reservations` | [B820](bugs/b820-unrenewed-reservation.md) | None |
 | `separates_lane_excess` | [B1022](bugs/b1022-one-lane-fills-quota.md) | One more key among each period's bytes by lane |
 | `confirms_first_time` | [K16](bugs/k16-wrong-majority-clocks.md) | None |
 

@@ -18,9 +18,10 @@ ACCEPTANCE_RULE = {"first_account": 10, "last_account": 19, "timeout_us": 300_00
 
 
 @pytest.fixture
-def network(tmp_path_factory):
+def network(request, tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
-    create_cluster(directory, acceptance_rules={"1": ACCEPTANCE_RULE})
+    parameters = getattr(request, "param", {})
+    create_cluster(directory, acceptance_rules={"1": ACCEPTANCE_RULE}, **parameters)
     with run_cluster(directory) as cluster:
         yield cluster
 
@@ -35,6 +36,21 @@ def list_rows(network, *options):
     return network.run_command("feed", 1, *options, key_path=key_path)["rows"]
 
 
+def test_over_http_a_repeat_with_a_later_date_gets_the_reservation(network):
+    api, today = Api(network), datetime.datetime.now(datetime.UTC).date()
+    results = [
+        api.send_json(
+            "/v1/requests",
+            {"request": api.signer.sign_transfer("0-1", "1-10", 7, "A", day=str(day))},
+        )
+        for day in (today - datetime.timedelta(1), today)
+    ]
+    assert [result["status"] for result in results] == ["reserved"] * 2
+    assert results[0]["reservation"] == results[1]["reservation"]
+
+
+# Under version 5, the client must renew the record after the reservation's end.
+@pytest.mark.parametrize("network", [{"rules_version": 5}, {}], indirect=True)
 @pytest.mark.parametrize("is_accepted", [True, False])
 def test_a_repeat_with_a_later_date_waits_for_an_open_payment(network, is_accepted):
     payer, payee = network.create_client(), network.create_client(1)

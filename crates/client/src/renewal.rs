@@ -1,6 +1,6 @@
 //! A repeat with a later date, whose payment's record the ledger has not renewed.
 //!
-//! The ledger renews no record while its payment is reserved. Unless another request does so
+//! The ledger does not renew every record whose payment is reserved. Unless another request does so
 //! afterwards, the record expires before the repeat, which then pays again.
 
 use wulan_types::{PaymentStatus, PaymentTerms, Rejection, Request, StatusSubject};

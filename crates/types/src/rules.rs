@@ -48,6 +48,8 @@ pub struct Rules {
     pub archives_partial_segments: bool,
     /// A cut's timestamp is proposed and checked by the range of the members' clocks, not their median.
     pub tolerates_clock_spread: bool,
+    /// A repeat with a later date of the same lifetime renews the record of an open reservation.
+    pub renews_reservations: bool,
     /// What a lane carries above its limit leaves the others at least a quarter of theirs.
     pub separates_lane_excess: bool,
     /// The first ledger time needs a terminal's clock, also if all members' clocks agree.
@@ -68,6 +70,7 @@ impl Rules {
             moves_close_with_zone: has_version_6,
             archives_partial_segments: has_version_6,
             tolerates_clock_spread: has_version_6,
+            renews_reservations: has_version_6,
             separates_lane_excess: has_version_6,
             confirms_first_time: has_version_6,
         }

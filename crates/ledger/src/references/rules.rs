@@ -87,20 +87,22 @@ impl State {
                 _ => permission?,
             }
             if held.last_times[id.lifetime as usize] < Some(last_time) {
-                // A copy of a reservation's record could outlive the record of its resolution.
+                // In the other table, a copy could outlive the record of the reservation's resolution.
+                let is_reserved = held.record.verdict == Verdict::Reserved;
+                let is_own_table = held.last_times[id.lifetime as usize].is_some();
                 require_condition(
-                    held.record.verdict != Verdict::Reserved,
+                    !is_reserved || (is_own_table && self.rules.renews_reservations),
                     Rejection::RecordNotRenewed,
                 )?;
                 (permission.and_then(|()| self.require_capacity(id, key_row)))
                     .and_then(|()| self.require_free_copy(id, digests.key))
                     .or(Err(Rejection::RecordNotRenewed))?;
                 let last_time = self.compute_renewed_time(id, claim.get_date(), last_time);
-                self.insert_record(
-                    id,
-                    key_row,
-                    ReferenceRecord { key: digests.key, last_time, ..held.record },
-                );
+                let record = ReferenceRecord { key: digests.key, last_time, ..held.record };
+                let record = self.insert_record(id, key_row, record);
+                if is_reserved {
+                    self.renew_reservation(record);
+                }
             }
             return convert_status(&claim, status);
         }

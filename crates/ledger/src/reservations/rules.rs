@@ -81,6 +81,14 @@ impl State {
         self.undo_log.push(Undo::Reserved(record.position));
     }
 
+    /// Has the resolution replace `record`, which is a later copy of an open reservation's.
+    pub fn renew_reservation(&mut self, record: ReferenceRecord) {
+        if let Some(first) = self.reservations.remove_reservation(record.position) {
+            self.undo_log.push(Undo::Resolved(first.clone()));
+            self.open_reservation(&first.request, first.key_row, record, first.deadline);
+        }
+    }
+
     /// Skips the answers that name no open reservation of a credit to the key's bank.
     pub fn apply_answers(
         &mut self,

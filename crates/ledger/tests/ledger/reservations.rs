@@ -7,6 +7,7 @@ use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
 use crate::fixture::*;
+use crate::lifetimes::{create_dated, create_instant};
 
 pub const PAYEE: KeyName = ("terminal", 1, 0);
 const TIMEOUT: Micros = 20 * SECOND;
@@ -211,4 +212,36 @@ fn a_request_cannot_pass_for_a_generated_entry() {
             );
         }
     }
+}
+
+#[test]
+fn a_repeat_with_a_later_date_renews_an_open_reservation() {
+    for (version, is_renewed) in [(5, false), (6, true)] {
+        let mut fixture = Fixture::with_rules_version(Some(version));
+        let rule = AcceptanceRule { first_account: 0, last_account: 0, timeout_us: TIMEOUT };
+        fixture.run_bank_action(1, BankAction::SetAcceptance(Some(rule)));
+        fixture.time = 2 * DAY - SECOND;
+        let EntryPosition { height, index } =
+            reserve_payment(&mut fixture, &create_dated(1, "A", 1));
+        let repeat = create_dated(1, "A", 2);
+        let expected =
+            if is_renewed { AlreadyReserved { height, index } } else { Rejected(RecordNotRenewed) };
+        assert_eq!(fixture.run_operation(TERMINAL, repeat.clone()), expected);
+        fixture.restart_ledger();
+        // Only the first date has expired by the next block.
+        fixture.time = 9 * DAY + SECOND;
+        assert_eq!(fixture.commit_requests(&[]).entries[0].outcome, Rejected(TimedOut));
+        assert_eq!(fixture.run_operation(TERMINAL, repeat) == Rejected(TimedOut), is_renewed);
+    }
+}
+
+/// What remains of B820.
+#[test]
+#[should_panic(expected = "the repeat does not wait")]
+fn a_standard_repeat_of_an_open_instant_payment_waits() {
+    let mut fixture = create_fixture();
+    fixture.time = DAY;
+    let EntryPosition { height, index } = reserve_payment(&mut fixture, &create_instant("A", DAY));
+    let outcome = fixture.run_operation(TERMINAL, create_dated(1, "A", 1));
+    assert_eq!(outcome, AlreadyReserved { height, index }, "the repeat does not wait");
 }

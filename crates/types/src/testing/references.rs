@@ -494,9 +494,12 @@ impl ReferenceModel {
             .filter(|_| date.is_none())
             .map(|own| own.header.ledger_time.min(self.time));
         let last_time = times.map(|(_, last)| last).or(credited_at).unwrap_or(0);
-        let table = self.get_table(request);
+        let (renews_reservations, table) =
+            (self.rules.renews_reservations, self.get_table(request));
         if table.records.get(&key).is_none_or(|own| own.1 < last_time) {
-            let is_reserved = matches!(first.outcome, Outcome::Reserved { .. });
+            let is_held = table.records.get(&key).is_some_and(|own| own.1 >= table.record_horizon);
+            let is_reserved = matches!(first.outcome, Outcome::Reserved { .. })
+                && !(renews_reservations && is_held);
             let has_max_copies =
                 table.retention_horizon.is_some() && table.copy_counts.get(&key) >= Some(&128);
             if denial.is_some() || is_reserved || has_max_copies || self.is_full(request) {
