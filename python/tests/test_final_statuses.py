@@ -218,6 +218,17 @@ def test_a_settled_transaction_stays_settled_under_a_new_tag_key(network, hubs, 
             assert Hub(url).read_statuses(copy) == ["ACSC"]
 
 
+def test_an_id_with_an_added_space_does_not_pay_again(network, hubs, tmp_path):
+    credit, path = network.read_credit("1-5"), tmp_path / "copy.xml"
+    assert hubs[0].read_statuses(format_payment_with_id("INV21")) == ["ACSC"]
+    wait_until(lambda: network.create_client().look_up_reference("INV21"))
+    path.write_text(format_payment_with_id("INV 21"))
+    assert hubs[0].read_statuses(path.read_text())[0].startswith("PDNG")
+    network.run_command("transfer", "--file", path, exit_code=5)
+    assert network.read_credit("1-5") == credit + 100
+    assert hubs[0].read_statuses(path.read_text().replace(">Creditor<", ">Other<")) == ["ACSC"]
+
+
 @pytest.mark.xfail(strict=True, reason="B818: the spellings of an id cannot all be looked up")
 def test_an_id_without_its_space_does_not_pay_again(network, hubs):
     credit = network.read_credit("1-5")

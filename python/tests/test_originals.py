@@ -306,3 +306,13 @@ def test_a_delivered_recall_stays_delivered_under_a_new_tag_key(network, hubs):
     network.run_command("admin", "publish-keys", key_path=network.directory / "bank-2/admin.key")
     with run_gateway(network, bank=2) as url:
         assert read_final_statuses(Hub(url), format_followup(RECALL, 160)) == ["ACTC"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1532: its claim has the first name")
+def test_the_repeat_of_two_equal_returns_may_name_a_credit_by_its_position(hubs):
+    positions = [settle_payment(hubs, number) for number in (1532, 1533)]
+    returns = [format_return(format_ids(position=position)) for position in positions]
+    first = format_returns(format_return(format_ids(number=1532)), returns[1])
+    if read_final_statuses(hubs[1], first) != ["ACSC"] * 2:
+        pytest.fail("the first delivery has not settled")
+    assert hubs[1].read_statuses(format_returns(*returns)) == ["ACSC"] * 2

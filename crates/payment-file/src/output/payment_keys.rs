@@ -36,6 +36,12 @@ pub(super) fn fold_remittances<'a>(cells: impl Iterator<Item = &'a str>) -> Vec<
     if texts.is_empty() { vec![String::new()] } else { texts }
 }
 
+/// A program that saves results again may write `1250` as `1250.0` or `1250.00`.
+fn strip_zero_fraction(cell: &str) -> &str {
+    let parts = cell.rsplit_once(['.', ',']).filter(|(_, own)| ["0", "00"].contains(own));
+    parts.map_or(cell, |(whole, _)| whole)
+}
+
 /// Lists what `cell` may have meant in the results of release 0.5.0, whose format is unknown.
 fn guess_amounts(cell: &str, format: AmountFormat) -> Vec<u64> {
     let digits = cell.replace(|symbol: char| !symbol.is_ascii_digit(), "");
@@ -43,7 +49,10 @@ fn guess_amounts(cell: &str, format: AmountFormat) -> Vec<u64> {
     let zero_count = if digits == cell { 0 } else { 2 };
     let amounts = (0..=zero_count)
         .map(|count| AmountFormat::default().parse_amount(&(digits.clone() + &"0".repeat(count))));
-    amounts.chain([format.parse_amount(cell)]).flatten().collect()
+    amounts
+        .chain([cell, strip_zero_fraction(cell)].map(|own| format.parse_amount(own)))
+        .flatten()
+        .collect()
 }
 
 /// The columns of a results file that can describe its payments.
@@ -67,7 +76,7 @@ impl PaymentColumns {
         let [from, to, amount, remittance] = (self.inputs.each_ref())
             .map(|columns| columns.iter().map(|&column| results.get_cell(Some(column)).trim()));
         let [from, to] = [from, to].map(|cells| cells.flat_map(str::parse::<AccountId>));
-        let amounts = match results.get_cell(self.minor_amount).parse() {
+        let amounts = match strip_zero_fraction(results.get_cell(self.minor_amount)).parse() {
             Ok(amount) => vec![amount],
             Err(_) => amount.flat_map(|cell| guess_amounts(cell, format)).collect(),
         };

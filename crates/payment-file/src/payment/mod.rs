@@ -15,6 +15,7 @@ mod plan;
 mod request_window;
 mod row_result;
 mod single;
+mod spaced_ids;
 mod unpaid_rows;
 
 pub(crate) use self::added_rows::find_added_rows;

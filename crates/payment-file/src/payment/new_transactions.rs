@@ -3,6 +3,7 @@
 use anyhow::{Context, anyhow};
 
 use super::conflicts::create_incomparable_result;
+use super::spaced_ids::find_spaced_copies;
 use super::{Ledger, RowResult, RowStatus, find_recorded_result};
 use crate::RunError;
 use crate::iso20022::{check_id_spelling, list_id_spellings};
@@ -16,6 +17,9 @@ pub(super) async fn check_new_transactions(
     results: &mut [RowResult],
 ) -> Result<(), RunError> {
     let Source::Message(message) = &list.source else { return Ok(()) };
+    for index in find_spaced_copies(ledger, &list.rows).await? {
+        results[index] = create_incomparable_result();
+    }
     for (row, result) in
         list.rows.iter().zip(results).filter(|(_, own)| own.status == RowStatus::NotSent)
     {

@@ -10,6 +10,7 @@ use super::conflicts::{
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
 use super::dropped_records::restore_record;
+use super::spaced_ids::find_spaced_copies;
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
@@ -29,6 +30,9 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
 }
 
 async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
+    if !Box::pin(find_spaced_copies(ledger, std::slice::from_ref(row))).await?.is_empty() {
+        return Ok(create_incomparable_result());
+    }
     for _ in 0..MAX_ROUNDS {
         let answer = match row.derivation {
             // Boxed, so that the future of a payment stays small.

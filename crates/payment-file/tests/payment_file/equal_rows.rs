@@ -112,3 +112,21 @@ async fn a_rerun_needs_the_option_only_for_rows_that_were_paid_after_its_first_r
         assert!(result.contains(expected), "{result}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn results_whose_numbers_were_saved_with_a_fraction_stop_a_copy() {
+    for is_old_release in [false, true] {
+        let harness = Harness::new();
+        harness.pay_text(&format_list("wages", ROW)).await;
+        if is_old_release {
+            harness.downgrade_results();
+        }
+        let path = harness.get_path("input.results.csv");
+        let modified_at = path.metadata().unwrap().modified().unwrap();
+        let results = harness.read_output("results.csv").unwrap();
+        fs::write(&path, results.replace("\"200\"", "\"200.0\"")).unwrap();
+        fs::File::open(path).unwrap().set_modified(modified_at).unwrap();
+        let copy = format_list("wages-new", &format!("{ROW}0-2,1-1,1,\n"));
+        assert!(harness.pay_text(&copy).await.contains(REPEAT_ERROR));
+    }
+}
