@@ -77,7 +77,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Immutable payment files](immutable-payment-files.md)
 - [ISO 20022](iso-20022.md)
 - [A gateway without state](gateway.md)
-- [Final negative statuses of ISO 20022 messages](final-negative-statuses.md)
+- [Unsafe defaults](unsafe-defaults.md)
+- [Final negative answers](final-negative-statuses.md)
 - [Proving that a statement is complete](statements.md)
 - [Statements that outlive their author](stale-statements.md)
 - [Feeds that prove their completeness](feed-proofs.md)
