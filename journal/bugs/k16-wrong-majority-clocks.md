@@ -33,7 +33,10 @@ The second fixed the case with all clocks ahead, but 8 of 262 simulator tests fa
 Epochs, idleness and health use it, and nothing that a terminal can see does. So a new cluster is ready, becomes idle and decides as before.
 A first variant without that showed another status and no decisions on every new cluster, which the dashboard's tests noticed.
 
-It costs a snapshot before the first request or query, and `ledger_time` is 0 until then. The first request to an idle new cluster is ordered twice.
+A model that tested this fix found that it backdated the first request to an idle new cluster by up to 30 s, past its deadline (B1701): the first block ignored its cut's timestamp.
+That bound now covers it, which `first_block_with_requests_is_at_most_a_second_behind_its_cut` shows.
+
+It costs a snapshot before the first request or query, and `ledger_time` is 0 until then.
 The simulator's startup now includes a query, which shifts every run's timing.
 
 ## A confirmed jump

@@ -259,13 +259,18 @@ impl LaneClocks {
         }
         if previous == 0 {
             let first_time = self.find_first_time();
-            let step = first_time.saturating_sub(provisional_time);
+            let is_confirmed = first_time > 0 && self.has_terminal_near(first_time);
+            if !rules.confirms_first_time {
+                let is_unanimous = self.count_near_lanes(first_time) == self.0.len();
+                return if is_confirmed || is_unanimous { first_time } else { 0 }.into();
+            }
+            let (ledger_time, is_stale) = match is_confirmed {
+                true => apply_cut_bound(first_time, cut_timestamp, batches),
+                false => (0, false),
+            };
+            let step = ledger_time.max(first_time).saturating_sub(provisional_time);
             let idle_us = if step > MAX_HEARTBEAT_GAP { step - IDLE_STEP_DURATION } else { 0 };
-            let is_unanimous = self.count_near_lanes(first_time) == self.0.len();
-            let is_confirmed =
-                self.has_terminal_near(first_time) || (is_unanimous && !rules.confirms_first_time);
-            let ledger_time = if is_confirmed { first_time } else { 0 };
-            return BlockTime { ledger_time, idle_us, is_stale: false };
+            return BlockTime { ledger_time, idle_us, is_stale };
         }
         let has_readings = self.record_readings(committee, previous, batches);
         let trusted: Vec<_> = (self.0.iter())
@@ -281,12 +286,8 @@ impl LaneClocks {
         let stall_end = select_reached_by_half(end_times);
         let has_stalled = stall_end.saturating_sub(previous) > MAX_HEARTBEAT_GAP;
         let lane_time = median_time.max(if has_stalled { stall_end } else { 0 });
-        let is_stale = cut_timestamp.saturating_sub(lane_time) > MAX_CLOCK_STEP;
-        // Heartbeats alone must move an idle cluster's time in one step, or it would end epochs.
-        let has_requests = batches.iter().any(|batch| !batch.requests.is_empty());
-        let voted_time = if has_requests && !is_stale { cut_timestamp } else { 0 };
-        let ledger_time =
-            previous.max(lane_time).max(voted_time.saturating_sub(MAX_TIMESTAMP_LEAD));
+        let (time, is_stale) = apply_cut_bound(lane_time, cut_timestamp, batches);
+        let ledger_time = previous.max(time);
         let step = ledger_time - previous;
         let is_idle = !has_stalled && (has_readings || step > MAX_HEARTBEAT_GAP);
         let idle_us = if is_idle { step.saturating_sub(IDLE_STEP_DURATION) } else { 0 };
@@ -346,6 +347,20 @@ impl LaneClocks {
         let mut timestamps: Vec<_> = self.0.iter().map(|lane| lane.timestamp).collect();
         *timestamps.select_nth_unstable((self.0.len() - 1) / 2).1
     }
+}
+
+/// Raises `lane_time` to what `cut_timestamp` demands of a block with requests. Also returns
+/// whether that timestamp is instead a jump that the lanes have not confirmed.
+fn apply_cut_bound(
+    lane_time: Micros,
+    cut_timestamp: Micros,
+    batches: &[Arc<Batch>],
+) -> (Micros, bool) {
+    let is_stale = cut_timestamp.saturating_sub(lane_time) > MAX_CLOCK_STEP;
+    // Heartbeats alone must move an idle cluster's time in one step, or it would end epochs.
+    let has_requests = batches.iter().any(|batch| !batch.requests.is_empty());
+    let voted_time = if has_requests && !is_stale { cut_timestamp } else { 0 };
+    (lane_time.max(voted_time.saturating_sub(MAX_TIMESTAMP_LEAD)), is_stale)
 }
 
 /// Returns the highest of `times` that f + 1 lanes have reached, of which one is correct.

@@ -326,6 +326,18 @@ fn payments_resume_after_a_confirmed_jump_is_corrected() {
 }
 
 #[test]
+fn first_block_with_requests_is_at_most_a_second_behind_its_cut() {
+    let Lanes { cluster, mut clocks, rules, .. } = Lanes::new();
+    let (now, terminal) = (START_TIME + 25 * SECOND, cluster.create_signer("terminal", 0, 0));
+    let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
+    let request = Request::sign(&*terminal, &cluster.committee.cluster_id, now, operation, &[]);
+    let (keyring, controls) = (cluster.create_keyring(0), vec![Control::TerminalTime(now)]);
+    let batch = Batch::sign(&keyring, Tip::default(), now, controls, vec![request.unwrap()]);
+    let time = clocks.advance_time(&cluster.committee, rules, 0, now, &[Arc::new(batch)]);
+    assert_eq!(time.ledger_time, now - SECOND);
+}
+
+#[test]
 fn unanimous_clocks_start_ledger_time_under_version_5() {
     let (clocks, rules) = (LaneClocks::new([0; 31].into_iter()), Rules::from_version(5));
     let mut lanes = Lanes { clocks, ledger_time: 0, rules, ..Lanes::new() };
