@@ -13,11 +13,12 @@ Rust's `Cluster::verify_receipt` fails for retired signers. `wulan return --orig
 
 A statement is treated like a receipt. `verify-statement` confirms it by new signatures or by a replay, and Python's `verify_statement` and Rust's `Statement::verify_proof` fail. That includes the statement of `--after`, and the proof of its currency, which an export now renews.
 
-**What cannot be fixed.** The ledger still accepts such a receipt as the original of a return. It keeps no old header, and a return has no room for a block proof: a new operation would be a row that terminals of 0.5.0 cannot decode.
-So the forged and the real original give it equal inputs, and refusing both would end the return window of every credit at a key change. Only a key that may debit the credited account can submit that return, and it pays from that account, as it could by a transfer.
+**Fixable, and not fixed.** The ledger still accepts such a receipt as the original of a return. It keeps no old header, and a return has no block proof, so the forged and the real original give it equal inputs.
+This entry first called that impossible. A model that checked it found that a new rules version could carry the proof outside the row, which terminals of 0.5.0 must still decode. That needs a new request format, and has no proof below a gap or before rules version 5.
+Only a key that may debit the credited account can submit that return, and it pays from that account, as it could by a transfer.
 The receiving bank gets money, with a link to a payment that it never made.
 
-A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
+**What cannot be fixed.** A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
 
 **Cost.** Real receipts and statements need the same confirmation once one of their f + 1 signers has replaced its keys. That is one more query for each block that a call reads.
 One whose blocks too few members have [can never be confirmed](b1086-one-archive-below-gap.md), and needs `--allow-retired-keys`.

@@ -285,7 +285,7 @@ fn retired_keys_forge_no_statement_from_before_their_retirement() {
     let statement = Statement { certificate, rows: Vec::new(), currency: None };
     assert!(statement.verify_proof(&keys.committee).is_ok());
     let result = statement.verify_proof(&create_cluster(keys, &changes).get_committee());
-    assert!(result.is_err(), "the forged statement verifies");
+    assert_eq!(result, Err(StatementError::RetiredSigners), "the forged statement verifies");
 }
 
 #[test]
