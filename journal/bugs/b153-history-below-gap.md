@@ -72,12 +72,13 @@ After an unproven block it tries the heights that it had skipped above it, and e
 A member that vouches for a block also vouches for its ancestors. The fill now follows the parent digests through its kept answers, and counts the union.
 `members_that_vouch_for_a_descendant_also_vouch_for_its_ancestor` shows it.
 
+A header also proves its parent if no source has its batches. The fill keeps the headers of up to 256 heights that it has tried alone, and follows them to an agreed digest or a stored block.
+`agreed_header_without_its_batches_proves_its_parent` and `stored_child_proves_the_blocks_below_one_without_batches` show it.
+
 ## What remains
 
 A block stays uncopied if all of this holds: keys have changed since it, its child is lost, no peak, segment id or key change proves it, and at most f members vouch for it.
 It stays on its sources, the member reports the gap, and its fault margin is one lower. No forgery is accepted.
 
-**Fixable, and not fixed.** A header proves its parent even if no source has its batches, but the fill keeps only the headers of complete blocks. `agreed_header_without_its_batches_proves_its_parent` is expected to fail.
-
-**Impossible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.
+**No fix is possible.** If no agreed digest leads to the block, and at most f members vouch for it or for any descendant, those f may all be faulty and hold the retired keys.
 They can present a forged block with exactly the same evidence, so no rule can accept the one and refuse the other.

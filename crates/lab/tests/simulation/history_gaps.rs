@@ -104,6 +104,11 @@ fn run_restore(
                 certificate.signatures = signers.map(sign_as).into();
             }
         }
+        PeerMessage::TransferRequest { request: TransferRequest::Batches(ids), .. }
+            if transit.time > 10 * SECOND =>
+        {
+            ids.truncate(ids.iter().take_while(|own| !lost_heights.contains(&own.0)).count());
+        }
         _ => {}
     });
     let gaps = statuses[3].history.incomplete_heights.iter().map(HeightRange::get_heights);
@@ -166,4 +171,11 @@ fn blocks_below_a_gap_are_fetched_up_to_the_last_agreed_segment_id() {
         let [gap] = &gaps[..] else { panic!("the gaps are {gaps:?}, expected one") };
         assert_eq!((*gap.start() > 1, *gap.end()), (has_segment_below_gap, 63), "{gap:?}");
     }
+}
+
+/// Member 0 alone has the lower blocks, and only the metadata of block 63.
+#[test]
+fn stored_child_proves_the_blocks_below_one_without_batches() {
+    let plan = create_restore_plan(ChangeKind::Rotation);
+    assert_eq!(run_restore(&plan, 63..=63, 1, &[vec![]], None).0, [63..=63]);
 }

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use wulan_storage::history::{HistoryStore, StoredBlock};
 use wulan_types::{
-    Batch, Block, BlockCertificate, BlockCommitments, Committee, Entry, Height, ReplicaId, Signable,
+    Batch, Block, BlockCertificate, BlockCommitments, Committee, Digest, Entry, Height, ReplicaId,
+    Signable,
 };
 
 use super::large_results::ResultPieces;
@@ -28,6 +29,8 @@ pub(crate) struct DownloadedBlock {
     /// Whether the digest of its header is agreed, or f + 1 members have sent the header or signed
     /// it with a current key.
     pub(super) is_confirmed: bool,
+    /// The height and the digest of the last header that descends from it and is not stored.
+    pub(super) last_descendant: Option<(Height, Digest)>,
     /// One for each of the batches of the block.
     pub(super) states: Vec<BatchState>,
     /// While the results that the metadata has omitted are being fetched from `source`.
@@ -86,7 +89,7 @@ pub(crate) fn store_blocks(
 ) -> io::Result<FillResult> {
     let (mut result, mut verified) = (FillResult::default(), Vec::<StoredBlock>::new());
     for downloaded in blocks {
-        let DownloadedBlock { source, is_confirmed, .. } = downloaded;
+        let DownloadedBlock { source, is_confirmed, last_descendant, .. } = downloaded;
         let Some((block, certificate, batches)) = rebuild_block(downloaded) else {
             result.invalid_source = Some(source);
             break;
@@ -97,6 +100,9 @@ pub(crate) fn store_blocks(
             let child = (verified.iter().rfind(|stored| stored.get_height() == height + 1))
                 .map(|stored| stored.block.clone())
                 .or_else(|| Some(store.read_block(height + 1).ok()?.0));
+            let has_stored_child = |(height, digest): (Height, Digest)| {
+                store.read_block_only(height + 1).is_ok_and(|own| own.header.parent == digest)
+            };
             match child {
                 Some(child)
                     if child.header.parent
@@ -105,7 +111,7 @@ pub(crate) fn store_blocks(
                     result.invalid_source = Some(source);
                     break;
                 }
-                None if !is_confirmed => {
+                None if !is_confirmed && !last_descendant.is_some_and(has_stored_child) => {
                     let above = read_commitments_above(store, height);
                     if !above.iter().any(|(_, own)| own.proves_block(&committee.cluster_id, &block))
                     {

@@ -495,6 +495,7 @@ impl Downloader {
             metadata,
             source,
             is_confirmed: false,
+            last_descendant: None,
             states,
             result_pieces: lacks_results.then(ResultPieces::default),
         });

@@ -8,8 +8,8 @@ use std::ops::RangeInclusive;
 
 use rangemap::RangeInclusiveSet;
 use wulan_types::{
-    Author, BlockCertificate, Digest, Height, Micros, ReplicaSet, SECOND, Signable, Tally,
-    Threshold,
+    Author, BlockCertificate, BlockHeader, Digest, Height, Micros, ReplicaSet, SECOND, Signable,
+    Tally, Threshold,
 };
 
 use super::block::FillResult;
@@ -109,6 +109,9 @@ pub(crate) struct HistoryFill {
     provable_heights: BTreeSet<Height>,
     /// The confirmations of earlier windows, since sources may never be up at the same time.
     earlier_answers: BTreeMap<Height, Tally<BlockCertificate>>,
+    /// The latest unverified header of each height that was tried alone. Once it is proven, it
+    /// proves its parent, even if no source has its batches.
+    tried_headers: BTreeMap<Height, BlockHeader>,
     pass_count: u64,
     pass_at: Micros,
     is_job_running: bool,
@@ -125,6 +128,7 @@ impl Default for HistoryFill {
             skip_length: 1,
             provable_heights: BTreeSet::new(),
             earlier_answers: BTreeMap::new(),
+            tried_headers: BTreeMap::new(),
             pass_count: 0,
             pass_at: 0,
             is_job_running: false,
@@ -164,13 +168,22 @@ impl HistoryFill {
             let mut block = self.downloader.take_block(height)?;
             let certificate = &block.metadata.certificate;
             let digest = certificate.header.compute_digest(&context.get_committee().cluster_id);
-            block.is_confirmed = list_digests(height).any(|agreed| agreed == (height, digest))
-                || is_confirmed(
-                    context,
-                    certificate,
-                    &self.earlier_answers,
-                    window.confirmations.as_ref(),
-                );
+            let mut chain = vec![(height, digest)];
+            while let Some(&(height, digest)) = chain.last()
+                && let Some(child) = self.tried_headers.get(&(height + 1))
+                && child.parent == digest
+            {
+                chain.push((height + 1, child.compute_digest(&context.get_committee().cluster_id)));
+            }
+            block.last_descendant = chain[1..].last().copied();
+            block.is_confirmed =
+                chain.iter().any(|&own| list_digests(own.0).any(|agreed| agreed == own))
+                    || is_confirmed(
+                        context,
+                        certificate,
+                        &self.earlier_answers,
+                        window.confirmations.as_ref(),
+                    );
             Some(block)
         };
         let blocks: Vec<_> = window.heights.clone().rev().map_while(take_complete).collect();
@@ -195,6 +208,7 @@ impl HistoryFill {
     }
 
     fn choose_window(&mut self, context: &mut Context, gaps: &RangeInclusiveSet<Height>) {
+        self.tried_headers.retain(|height, _| gaps.contains(height));
         let run = gaps.iter().rev().find_map(|gap| self.skipped_heights.gaps(gap).last());
         if let Some((first, last)) = run.map(RangeInclusive::into_inner) {
             let first = first.max((last + 1).saturating_sub(self.window_length));
@@ -271,6 +285,14 @@ impl HistoryFill {
             && let TransferResponse::Metadata(blocks) = &response
             && window.heights.contains(&first_height)
         {
+            if let Some(block) =
+                blocks.first().filter(|_| window.heights == (first_height..=first_height))
+            {
+                self.tried_headers.insert(first_height, block.certificate.header.clone());
+                if self.tried_headers.len() > MAX_REMEMBERED_HEIGHTS {
+                    self.tried_headers.pop_first();
+                }
+            }
             match (blocks.first(), &mut window.confirmations) {
                 (None, _) => _ = window.denying_peers.insert(author.member),
                 (Some(_), None) => window.denying_peers = ReplicaSet::default(),

@@ -218,9 +218,7 @@ fn members_that_vouch_for_a_descendant_also_vouch_for_its_ancestor() {
     }
 }
 
-/// B153 is open for this case.
 #[test]
-#[should_panic(expected = "the child's header does not count")]
 fn agreed_header_without_its_batches_proves_its_parent() {
     let mut fixture = Fixture::new();
     let header = fixture.create_header(400);
@@ -234,6 +232,7 @@ fn agreed_header_without_its_batches_proves_its_parent() {
     fixture.fill.open_window(&mut fixture.context, 401..=401, None);
     assert_eq!(fixture.send_answer(1, fixture.certify_header(child, 1)), None);
     assert!(fixture.fill.downloader.get_block_mut(401).is_some());
+    assert!(!fixture.is_header_agreed(BlockHeader { ledger_time: 0, ..header.clone() }));
     assert!(fixture.is_header_agreed(header), "the child's header does not count");
 }
 
