@@ -10,7 +10,7 @@ use wulan_storage::history::{ReadError, Segment};
 use wulan_types::{Digest, Height};
 
 use super::state::{create_set, subtract_heights};
-use super::{Archiver, MONITOR_INTERVAL};
+use super::{Archiver, MAX_HEIGHT, MONITOR_INTERVAL};
 use crate::remote::Service;
 use crate::{ArchiveStore, HeightSet, LocalHistory};
 
@@ -58,14 +58,27 @@ impl Archiver {
         };
         let cluster_id = self.member.get_identity().cluster_id;
         match self.select_view(&archived).find_dispute(cluster_id, (height, digest), read_block) {
-            Ok(Some(heights)) => {
-                // The descendants of an abandoned block are abandoned too.
-                let last_height = archived.get(&height).map_or(height, |run| *run.end());
-                self.record_dispute(&create_set(*heights.start()..=last_height));
-            }
+            // The abandoned chain may go on in unrecorded segments, and in the peers' archives.
+            Ok(Some(heights)) => self.record_dispute(&create_set(*heights.start()..=MAX_HEIGHT)),
             Ok(None) if archived.contains(&height) => *self.shared_header.lock() = Some(digest),
             // The scrub handles an unreadable segment.
             Ok(None) | Err(_) => {}
+        }
+        self.close_dispute(last_height.max(pruned_height));
+    }
+
+    /// Trusts the certificates above `ledger_height` again once no stored segment reaches beyond it.
+    fn close_dispute(&self, ledger_height: Height) {
+        let state = self.state.lock();
+        let is_due = state.inventory.disputed_heights.contains(&MAX_HEIGHT)
+            && state.inventory.get_last_height() <= ledger_height;
+        drop(state);
+        let later_heights = ledger_height + 1..=MAX_HEIGHT;
+        if is_due
+            && matches!(self.store.find_first_segment(&later_heights), Ok(None))
+            && self.confirm_identity().is_ok()
+        {
+            self.state.lock().inventory.disputed_heights.remove(later_heights);
         }
     }
 

@@ -37,6 +37,8 @@ use crate::{
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const ERROR_DELAY: Duration = Duration::from_secs(2);
+/// Leaves room for sums of heights.
+const MAX_HEIGHT: wulan_types::Height = wulan_types::Height::MAX / 2;
 /// A file that cannot be read is left alone for this long, since the error may be transient.
 const UNREADABLE_TIMEOUT: Duration = Duration::from_secs(20);
 

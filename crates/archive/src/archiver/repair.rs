@@ -4,10 +4,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use wulan_storage::history::Segment;
-use wulan_types::Height;
 
 use super::state::subtract_heights;
-use super::{Archiver, POLL_INTERVAL};
+use super::{Archiver, MAX_HEIGHT, POLL_INTERVAL};
 use crate::assembly::Peers;
 use crate::remote::Service;
 use crate::{CheckDepth, CheckResult, HeightSet};
@@ -24,8 +23,6 @@ const PEER_TIMEOUTS: [Duration; 2] = [Duration::from_secs(10), Duration::from_se
 /// The interval at which the peers are asked for the optional heights doubles within these bounds.
 const MIN_OPTIONAL_INTERVAL: Duration = Duration::from_secs(2);
 const MAX_OPTIONAL_INTERVAL: Duration = Duration::from_secs(86_400);
-/// Leaves room for sums of heights.
-const MAX_HEIGHT: Height = Height::MAX / 2;
 
 pub(super) struct RepairSchedule {
     next_pass_at: Instant,

@@ -230,6 +230,7 @@ impl Archiver {
     /// Checks the whole archive without a pause.
     pub(super) fn find_losses(&self, depth: CheckDepth) -> Result<()> {
         self.compare_stored_segments()?;
+        self.compare_with_ledger(&self.member.open_history().unwrap_or_default());
         let mut height = self.state.lock().last_height;
         while height > 0 {
             height = self.list_files_up_to(height)?;

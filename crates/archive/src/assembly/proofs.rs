@@ -52,6 +52,10 @@ impl Assembler {
             self.proofs = HeaderProofs::default();
         }
         self.disputed_heights = disputed_heights.clone();
+        // The upload may have proven them since the search.
+        for run in self.proven_heights.iter() {
+            self.proofs.unprovable_heights.remove(run.clone());
+        }
     }
 
     /// Proves all of `heights` that the sources permit, and returns the digest of the first header.

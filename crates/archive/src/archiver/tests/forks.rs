@@ -43,6 +43,11 @@ impl TestArchive {
         *self.member.history.lock() = history;
     }
 
+    fn seal_blocks(&self, chain: &Chain, last_height: Height) {
+        let blocks = chain.blocks[..last_height as usize].to_vec();
+        self.replace_data_directory(&Chain { blocks, ..chain.clone() });
+    }
+
     fn list_offline_heights(&self, chain: &Chain) -> Vec<Height> {
         let (cluster_id, local) = (chain.cluster.committee.cluster_id, self.member.open_history());
         let directory = local.unwrap().readers.pop();
@@ -149,6 +154,34 @@ fn archive_of_a_rolled_back_chain_attests_the_new_blocks_only_once_it_has_them()
     archive.assert_complete();
     assert!(archive.list_real_heights(continued).into_iter().eq(ALL_HEIGHTS));
     archive.assert_saved_copy(7..=9, abandoned);
+}
+
+#[test]
+fn abandoned_blocks_above_the_inventory_prove_nothing() {
+    let [abandoned, continued] = &create_chains(2);
+    for is_own_segment in [true, false] {
+        let (mut archive, peer) =
+            (abandoned.create_empty_archive(PAYEE), abandoned.create_full_archive(2));
+        archive.seal_blocks(abandoned, 6);
+        archive.restart_process();
+        archive.run_check(CheckDepth::Names);
+        match is_own_segment {
+            true => archive.store_segment(7..=9, abandoned.seal_segment(PAYEE, 7..=9)),
+            false => archive.add_peer(&peer),
+        }
+        for last_height in [3, 6, 9] {
+            archive.seal_blocks(continued, last_height);
+            archive.restart_process();
+            for depth in [CheckDepth::Names, CheckDepth::Contents] {
+                assert_eq!(archive.run_check(depth).archived_heights, [1..=last_height]);
+                let store = archive.archiver.get_store().unwrap();
+                assert!(list_supplied_heights(store, continued).into_iter().eq(1..=last_height));
+            }
+            // The peer has noticed it too before the ledger passes the own last segment.
+            archive.member.peers.lock().clear();
+        }
+        assert!(!archive.archiver.state.lock().inventory.disputed_heights.contains(&10));
+    }
 }
 
 #[test]

@@ -1,0 +1,13 @@
+# B1661: archives proved an abandoned chain from its own last segment
+
+**Found by** a model that tested the fix of B1081, and had not written it.
+
+**Symptom.** All hosts crashed, and continued from old copies with their archives. These attested the abandoned heights again, pruning deleted the real blocks, and a statement listed an abandoned payment.
+
+**Cause.** The fix of B1081 disputed only the heights that the inventory recorded. A later segment, which the crash had left unrecorded or which a peer had, then served as the anchor, although it was abandoned too.
+
+**Fix.** A difference from the data directory disputes all later heights, so that only the data directory proves them. That ends once the ledger has passed the last stored segment.
+
+**Cost and limits.** Until then a restore takes no block above the data directory's. Afterwards, a restore could still fetch later abandoned blocks from a peer that has not noticed the difference; the next comparison disputes them.
+
+**Test.** `abandoned_blocks_above_the_inventory_prove_nothing`.
