@@ -12,8 +12,8 @@ from dashboard_browser import browser, fetch_json, open_page, pytestmark  # noqa
 from local_cluster import RESERVE_OPTION, wait_until
 from playwright.sync_api import expect
 
-# These warnings depend on the machine that runs the tests.
-SPEED_PATTERN = r"(; its disk takes \d+ ms to sync)?(; its p99 is \d+ ms[^;]*)?"
+# These warnings depend on the machine that runs the tests, but need 100 ms and 1 s.
+SPEED_PATTERN = r"(; its disk takes \d{3,} ms to sync)?(; its p99 is \d{4,} ms[^;]*)?"
 END_PATTERN = "(; disk space is low[^;]*)?$"
 TIME_PATTERN = r"\d{4}-\d\d-\d\d \d\d:\d\d:\d\d UTC"
 
@@ -47,7 +47,7 @@ class RunningTestnet:
 def testnet(request, tmp_path):
     command = [os.environ["WULAN_BINARY"], "testnet", "--json", "--directory", tmp_path]
     command += ["--without-gateways", RESERVE_OPTION]
-    command += ["--policy", getattr(request, "param", "rotate")]
+    command += ["--policy", *getattr(request, "param", "rotate").split()]
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         try:
             yield RunningTestnet(tmp_path, json.loads(process.stdout.readline()))

@@ -1,6 +1,7 @@
 """The status and the dashboard name no false cause. Needs Chromium."""
 
 import os
+import re
 import signal
 import time
 
@@ -19,27 +20,74 @@ def list_rows(testnet):
     return [f"{own['change']}: {own['reason']}" for own in testnet.fetch_json("timeline")["events"]]
 
 
+def get_mark(page, member):
+    return page.locator("#members td[data-heading='Latest mark']").nth(member)
+
+
+def test_speed_warnings_follow_the_charted_figures(testnet, page):
+    """The other tests accept these warnings, so this one shows that they have a cause."""
+    wait_until(lambda: len(testnet.fetch_json("timeline")["samples"]) > 5)
+    text = page.get_by_role("status").text_content()
+    samples = testnet.fetch_json("timeline")["samples"]
+    for pattern, field in [(r"disk takes (\d+) ms", "sync_us"), (r"p99 is (\d+) ms", "p99_us")]:
+        for stated_ms in re.findall(pattern, text):
+            assert int(stated_ms) in [(own[field] or 0) // 1000 for own in samples]
+
+
 @pytest.mark.parametrize("testnet", ["fixed:pbft"], indirect=True)
-def test_paused_members_are_marked_and_fill_no_uplink(testnet):
+def test_paused_members_are_marked_and_fill_no_uplink(testnet, page):
     wait_until(lambda: testnet.fetch_json("status").get("fault_margin") == 1)
     testnet.send_signal(signal.SIGSTOP, 2, 3)
     try:
         wait_until(lambda: any("(stalled)" in row for row in list_rows(testnet)))
-        wait_until(
-            lambda: all(own["mark"] for own in testnet.fetch_json("status")["member_notes"][2:])
-        )
+        for member in (2, 3):
+            expect(get_mark(page, member)).to_contain_text("UTC")
+        expect(page.get_by_role("status")).to_contain_text("silent: bank-2, bank-3")
+        assert "uplink" not in page.get_by_role("status").text_content()
         samples = testnet.fetch_json("timeline")["samples"]
     finally:
         testnet.send_signal(signal.SIGCONT, 2, 3)
     assert samples[-1]["uplink_queue_us"] == 0
 
 
-def test_a_paused_replica_names_its_own_pause_and_its_stop(testnet):
+@pytest.mark.parametrize("testnet", ["fixed:pbft --replicas 7"], indirect=True)
+def test_the_leader_is_not_marked_for_the_pause_of_three_other_members(testnet, page):
+    wait_until(lambda: testnet.fetch_json("status").get("fault_margin") == 2)
+    leader = testnet.fetch_json("status")["leader"]
+    members = [member for member in range(1, 7) if member != leader][:3]
+    testnet.send_signal(signal.SIGSTOP, *members)
+    try:
+        for member in members:
+            expect(get_mark(page, member)).to_contain_text("UTC")
+        expect(page.get_by_role("status")).to_contain_text("stalled")
+        epoch = testnet.fetch_json("status")["epoch"]
+    finally:
+        testnet.send_signal(signal.SIGCONT, *members)
+    testnet.read_balance()
+    expect(page.get_by_role("status")).to_contain_text("requests settle")
+    mark = get_mark(page, leader).text_content()
+    # On a busy machine, the leader may really be slow in another epoch.
+    events = testnet.fetch_json("timeline")["events"]
+    assert mark == "none" or any(
+        leader in own["suspects"] and not epoch <= own["epoch"] <= epoch + 1 for own in events
+    )
+
+
+@pytest.mark.parametrize("testnet", ["fixed:hotstuff2"], indirect=True)
+def test_the_mark_of_a_stopped_member_gives_no_unrelated_reason(testnet, page):
+    wait_until(lambda: testnet.fetch_json("status").get("fault_margin") == 1)
+    testnet.send_signal(signal.SIGKILL, 3)
+    testnet.read_balance()
+    expect(get_mark(page, 3)).to_contain_text(re.compile("silent|(member|lane) 3"))
+    assert "next in the rotation" not in get_mark(page, 3).text_content()
+
+
+def test_a_paused_replica_names_its_own_pause_and_its_stop(testnet, page):
     wait_until(lambda: testnet.fetch_json("status").get("is_ready"))
     testnet.send_signal(signal.SIGSTOP, 0)
     time.sleep(6)
     testnet.send_signal(signal.SIGCONT, 0)
-    wait_until(lambda: any("this replica was paused" in row for row in list_rows(testnet)))
+    expect(page.locator("#events")).to_contain_text("this replica was paused")
     testnet.send_signal(signal.SIGTERM, 0)
     wait_until(lambda: not os.path.exists(f"/proc/{testnet.process_ids[0]}"))
     assert (
