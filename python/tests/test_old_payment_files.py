@@ -131,6 +131,19 @@ def test_the_history_settles_only_the_rows_that_were_sent_within_its_window(tmp_
         assert network.read_credit("1-4") == 3
 
 
+def test_nothing_is_sent_if_the_ledger_refuses_an_old_verdict(tmp_path, path):
+    directory = tmp_path / "cluster"
+    create_cluster(directory, references={"window_us": 86_400 * 10**6, "capacity": 2})
+    rows = [("0-1,1-4,1", f"F-{index}", "unknown", "", None) for index in range(4)]
+    write_old_results(path, *rows, sent_at_s=time.time() - 9 * 86_400)
+    old_text = Path(f"{path}.results.csv").read_text()
+    write_list(path, "full", HEADER + "".join(f"0-1,1-4,1,F-{index}\n" for index in range(5)))
+    with run_cluster(directory) as network:
+        assert "did not import" in pay_file(network, path, 1, OPTION)["error"]
+        assert network.read_credit("1-4") == 0
+    assert Path(f"{path}.results.csv").read_text() == old_text
+
+
 def test_changed_results_are_refused(network, path):
     write_list(path, "changed", HEADER + "0-1,1-5,1,C-1\n")
     write_old_results(path, *[("0-1,1-5,1", "C-1", "unknown", "", None)] * 2)

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::testing::{TestCluster, create_bare_block};
 use wulan_types::{AccountId, Batch, MILLISECOND, Micros, Operation, Payload, Recipients};
-use wulan_types::{SECOND, Tip};
+use wulan_types::{RateLimiter, SECOND, Tip, compute_cost};
 
 use super::*;
 use crate::history::History;
@@ -32,12 +32,13 @@ fn create_credit_batch() -> Arc<Batch> {
 }
 
 /// Executes [`BLOCK_COUNT`] blocks, while `reader` asks for one page after another, without regard
-/// to the latest block. Returns how many blocks' remittances it received.
-fn count_fetched_blocks(reader: BankId) -> u64 {
+/// to the latest block. Returns how many blocks' remittances it received. Each peer serves `bytes_per_s`.
+fn count_fetched_blocks(reader: BankId, bytes_per_s: u64) -> u64 {
     let (mut context, mut history) = (create_context(), History::default());
     context.load_permille = 1_000;
     let batch = create_credit_batch();
     let (share, mut fetched_count) = (batch.create_share(0).unwrap(), 0);
+    let (mut quotas, mut responses) = (vec![RateLimiter::default(); 10], Vec::new());
     for now in (0..DURATION).step_by(10 * MILLISECOND as usize) {
         context.now = now;
         (1..10).for_each(|peer| context.peers.get_peer_mut(peer).heard_at = now);
@@ -54,6 +55,12 @@ fn count_fetched_blocks(reader: BankId) -> u64 {
             };
             let payload = Payload::Requests(batch.list_full_requests().collect());
             let response = TransferResponse::Payloads(vec![Some(payload); keys.len()]);
+            let quota = &mut quotas[usize::from(peer)];
+            let cost = compute_cost(borsh::object_length(&response).unwrap(), bytes_per_s);
+            responses.push((quota.get_drained_at(), peer, id, response));
+            quota.charge_full_cost(now, cost);
+        }
+        for (_, peer, id, response) in responses.extract_if(.., |(due_at, ..)| *due_at <= now) {
             if let Some((FetchTag::Payloads(fetch_id, indexes), is_late)) =
                 take_request(&mut context, peer, id, &response)
             {
@@ -83,14 +90,23 @@ fn count_fetched_blocks(reader: BankId) -> u64 {
 
 #[test]
 fn reader_keeps_up_with_credits_above_the_background_rate() {
-    let block_count = count_fetched_blocks(PAYEE);
+    let block_count = count_fetched_blocks(PAYEE, u64::MAX);
     assert!(block_count >= BLOCK_COUNT, "fetched {block_count} of {BLOCK_COUNT} blocks");
 }
 
 #[test]
 fn reader_without_payments_gets_only_the_background_rate() {
     // That rate is a third of the traffic.
-    let block_count = count_fetched_blocks(BankId(3));
+    let block_count = count_fetched_blocks(BankId(3), u64::MAX);
     let expected = BLOCK_COUNT / 4..BLOCK_COUNT * 2 / 5;
     assert!(expected.contains(&block_count), "fetched {block_count} of {BLOCK_COUNT} blocks");
+}
+
+/// Two readers share the guaranteed rate of each saturated peer.
+#[test]
+#[should_panic(expected = "the feed falls behind")] // journal/bugs/b601-feeds-fall-behind.md
+fn reader_keeps_up_with_credits_above_the_rate_of_a_saturated_owner() {
+    let bytes_per_s = crate::ReplicaConfig::default().min_served_bytes_per_s / 2;
+    let block_count = count_fetched_blocks(PAYEE, bytes_per_s);
+    assert!(block_count >= BLOCK_COUNT, "the feed falls behind: {block_count} of {BLOCK_COUNT}");
 }
