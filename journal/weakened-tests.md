@@ -60,11 +60,13 @@ So "none found" does not show that no test fails.
 | `commit-counts-unsynced-own-vote` | The wait for the own vote's sync | no | New: `committed_cut_waits_for_the_sync_of_the_own_vote` |
 | `tip-certified-at-one-replica` | Repeating middle acks | no | New: `stalled_lane_repeats_the_acks_of_a_long_chain_in_turn` |
 | `leader-commits-next-epoch-before-closing`, `leader-hides-its-lost-views` | Complaints after the decision | neither | New: `view_lost_in_the_previous_epoch_draws_a_complaint` |
-| `false-delay-report-holds-request` | Hedging in a slow cluster | no | None found |
-| `short-epochs-censor-a-lane` | Refusing a cut without an overdue tip | no | None found |
-| `snapshot-fetch-outlasts-its-interval-1`, `-2` | The least gap for another fetch | neither | None found |
-| `rollback-of-the-only-certificate-of-a-rotation` | The simulated operator's wait for confirmations | no | None found |
+| `false-delay-report-holds-request` | Hedging in a slow cluster | no | `stall_of_seven_seconds_and_uneven_backlog_…` |
+| `short-epochs-censor-a-lane` | Refusing a cut without an overdue tip | no | None: three tests of censors pass too, probably because complaints also replace such a leader |
+| `snapshot-fetch-outlasts-its-interval-1`, `-2` | The least gap for another fetch | neither | None: a new test with slow responses passed too, probably because the download of blocks now overtakes a slow fetch |
+| `rollback-of-the-only-certificate-of-a-rotation` | The simulated operator's wait for confirmations | no | None. It is a step of the simulated operator, not of the product |
 | `idle-run-probes-for-ever`, `run-ends-before-export`, `new-key-relays-…`, `rejoining-member-…`, `queued-key-change-expires` | Corrections of the simulator itself | none | Not searched |
+
+Where no test fails without a mechanism, its plan still fails if no run reaches it.
 
 Five of these plans missed their marks in that build, after changes of timing: `false-delay-…`, `idle-run-…`, `run-ends-…`, `snapshot-skips-…` and `unresponsive-peer-…`.
 
@@ -155,7 +157,7 @@ A model that had written none of these changes read each of them.
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bugs/b281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. A fix must restore the 10 |
+| `test_a_late_return_does_not_bar_its_id_…` | An expected failure, with 2 attempts instead of 10 | Weaker, because [B281](bugs/b281-late-return-bars-its-id.md) is open again. Its assertions are the same, and fewer attempts only make a pass harder. 0.5.0 closed that bug by dated references, and removed the test |
 | `Deliveries.wait_for_expiry` | Takes a bank | As strict: the default is the former value |
 | The plan `run-ends-before-export` | Seed 677 instead of 670 | As strict: the same faults and required mark. `replaced_plans_still_pass` runs an identical copy of the original |
 | `test_the_api_serves_tls` | Also reloads a damaged chain | Stricter. It waits for the reload's log line before it checks the result |
@@ -187,18 +189,19 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | Pruning keeps the log after the snapshot | `no_watermark_prunes_the_log_after_the_snapshot` |
 | A hung archive blocks no read | `hung_archive_fails_one_read_…` |
 | Forwarding ends when optimism returns (moved to `coded`, since it failed under `full`) | Both modes. Under `full` the share falls half as fast, and is 0 after 3 s instead of 2 s |
+| The unit tests of rules 1 to 4 were gone, and only the samples ran the copy in `migration` | `frozen_ledger_matches_the_model_of_its_release` compares it with 0.4.0's model, under versions 3 and 4. The copy has no queries and writes no snapshots, so the tests of those have no subject |
+| The property test of files sent no returns, and no test made the import of an old verdict fail | It sends returns. `test_nothing_is_sent_if_the_ledger_refuses_an_old_verdict` is new |
 
 ### Still weaker
 
-| Test | Why |
+| Test | Why that cannot be helped |
 |---|---|
-| `overload_causes_at_most_one_trial_…` | It permits four epochs of another protocol during an overload. Its predecessor permitted only a trial of `partial`, which is gone. The learner now compares protocols over three samples |
-| `request_just_after_the_heartbeats_…` | It ran version 3 on purpose, which no replica executes any more. A second ordering can now hide what it looks for |
-| `a_hole_in_a_segment_…` | The scrub or a read finds the hole, and no longer the check of files. In a small history the scrub [now comes soon](bugs/b191-deleted-archive-files.md); in a large one it cannot |
-| `test_feed_uses_another_archive_…` | It allows 240 s instead of its script's 60 s, because no test asserts on the machine's speed. It has four archives, since pruning needs a quorum of them |
-| `rejoined_member_is_overdue_…` | Only simulated runs check it, not block by block. Nobody has tried to restore it |
-| Unit tests of rules 1 to 4 | Only the samples and the conversion's tests run the copy in `migration`, which never changes. Eight of its files were compared with f09f054, and no change of a rule was found. Nobody has tried to port the tests |
-| Payment files | The property test sends no returns and has no old results. No test makes the import of an old verdict fail. Nobody has tried to add these |
+| `overload_causes_at_most_one_trial_…` permits four epochs of another protocol | Only a trial tells an overload from a slow protocol. A rule that forbids it under load lets members hide a slow protocol by their load ([B245](bugs/b245-load-during-trials.md)). We tried the old assertion with `leaderless` barred, and the learner made one trial of four epochs there too |
+| `request_just_after_the_heartbeats_…` no longer fails without B158's fix | It ran version 3, which no replica executes. We disabled that fix: no receipt was back-dated, and as many requests were ordered twice as with it, four. So later rules keep the promise alone, and the test still checks that promise |
+| `a_hole_in_a_segment_…` needs the scrub or a read | A hole changes neither a file's name nor its length, so only reading finds it. In a small history the scrub [comes soon](bugs/b191-deleted-archive-files.md) |
+| `test_feed_uses_another_archive_…` allows 240 s instead of 60 s, and has four archives | No test may assert on the machine's speed, and pruning needs a quorum of archives |
+| `rejoined_member_is_overdue_…` is gone | So is its subject, the replicated flag of custody. The simulator's `check_rebuilds` requires every block and share up to the loss before such a member reports itself as healthy |
+| The property test of files has no results of releases before 0.5.0 | `migration` reads those only through a real cluster's client, which the test's model ledger is not. `test_old_payment_files.py` covers them on real processes |
 
 Four earlier rows are resolved. Each run of `overloaded_executors_…` must reach 90% again; its limit had been lowered after it failed with 2,494 a second, although 32 seeds showed no regression.
 `a_reader_reports_a_lost_end_of_the_log` and `padded_quotes.rs` restore the emptied last log file and 0.2.0's padded quotation marks. [B291](bugs/b291-correct-leader-is-barred.md) has a fix and its tests.
@@ -278,6 +281,7 @@ A model that had written none of these checks reviewed them.
 | T12 | "An intact disk never reports damage" was deleted after it had caught [B700](bugs/b700-crash-reports-damage.md). | It is restored, and without its exemption after injected errors. |
 | T17 | Seed 5202695 failed because a failed open counted as damage, which only one of two checks excused. | The product waits for a descriptor instead, so neither check has an exemption. |
 | T17 | Seed 5206361 required the archive of a member whose first attestation its own replica had not executed yet. | A rebuild requires it if the member had attested before its loss. `check_margins` covers a later attestation. |
+| [B1090](bugs/b1090-simulator-expects-a-logged-rejoin.md) | A log could advance without its rejoin record while the marker was ahead. | The missing record is accepted only if the log has not advanced. |
 | T17 | One sample in which all replicas were ready ended the recovery. | They must stay ready for as long as they took to become so, up to 5 s, and the message names the unready ones. |
 
 ## T13 to T16: lost checks, and tests that depended on the machine
@@ -285,7 +289,7 @@ A model that had written none of these checks reviewed them.
 A model that had written none of these tests listed them at 50cf523a, and other models changed them.
 
 **T13.** B600, B603 to B605, B700 and B701 have fixes with tests. So have parts of B153 and [B601](bugs/b601-feeds-fall-behind.md), whose entries say what remains.
-[K23](bugs/k23-overload-stall.md) is an expected failure in virtual time. No test shows [B602](bugs/b602-slower-tail-on-hosts.md), since the simulator does not.
+[K23](bugs/k23-overload-stall.md) has a partial fix, and an expected failure in virtual time. No test shows [B602](bugs/b602-slower-tail-on-hosts.md), since the simulator does not.
 
 **T14.** The property test of payment files runs 400 seeds again, and has the control `rows_are_paid_twice_without_declarations`.
 
@@ -311,7 +315,7 @@ A model that had written none of these tests listed them at 50cf523a, and other 
 | Two tests of `lab_run` had 10 and 6 s until `--start-at` | 60 and 30 s. Their faults and assertions are the same |
 | The back office skips the closes that it is late for, and one day deletes nothing | A run with under three days is repeated for longer. Every run must pass the other assertions |
 | `lifetimes.rs` had to pay within 5 s | A setup that misses its lifetime is repeated with new references, up to ten times |
-| The dashboard's tests failed on a warning of a slow disk or a high latency | They accept those two |
+| The dashboard's tests failed on a warning of a slow disk or a high latency | They accept those two, but only from their thresholds on, and `test_speed_warnings_follow_the_charted_figures` requires each stated figure in the samples. No test can require a fast machine |
 | A detached client had 500 ms to read its notice | The test waits until the client has closed its socket |
 | `net_positions_include_…` asserted nothing after a slow call | It repeats the call until one is fast, and fails otherwise |
 | `test_restore_reports_each_gap_…` failed with 11 missing requests instead of 10, when one was in two batches | It allows one more for each such request, and is exact without any |

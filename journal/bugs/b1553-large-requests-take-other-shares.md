@@ -1,4 +1,4 @@
-# B1553: one bank's large transfers took the capacity of the others
+# B1553: one bank's large transfers took the capacity of the others (partly fixed)
 
 **Found by** a model that tested the core on real processes and had not written it.
 
@@ -12,4 +12,6 @@ The tester's script then settled all 2,000.
 
 **Cost.** Such a bank's requests can wait for the whole second before they are dropped.
 
-**Test.** `large_requests_get_no_more_bytes_than_another_banks_small_ones`.
+**What remains.** If the flood comes through the SDK, its home replica's links stay full, that replica falls behind, and views fail. In four runs the other bank had 4 to 29% refused, and waited for up to 7.7 s. That is not traced further.
+
+**Tests.** `large_requests_get_no_more_bytes_than_another_banks_small_ones`. `flood_of_large_requests_on_narrow_links_delays_no_other_bank` is expected to fail.

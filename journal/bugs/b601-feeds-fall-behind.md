@@ -27,4 +27,5 @@ for the copies that a busy owner omits and the blocks that its cache skips.
 ## What remains
 
 By the code, a saturated owner serves all peers together 12 MB a second (`min_served_bytes_per_s`). So feeds still fall behind if more of one lane than that must be fetched.
+`reader_keeps_up_with_credits_above_the_rate_of_a_saturated_owner` gives the fetcher such peers, and is expected to fail.
 The runs with 31 members were not repeated, so it is unknown whether they had another cause as well.

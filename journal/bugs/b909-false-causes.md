@@ -16,4 +16,4 @@
 
 **Cost.** A faulty member can keep the cluster from idling, as it could by its claims. The idle replica reports the stall about 1 s later than those that notice it.
 
-**Tests.** `test_dashboard_causes.py`, `idle_replica_reports_a_stall_that_only_its_peers_notice`, three in `activity/tests.rs`, and `rate_of_a_cut_phase_counts_only_the_seconds_that_ran`.
+**Tests.** `test_dashboard_causes.py` and four tests of `test_dashboard_faults.py` in the browser, `idle_replica_reports_a_stall_that_only_its_peers_notice`, three in `activity/tests.rs`, and `rate_of_a_cut_phase_counts_only_the_seconds_that_ran`.

@@ -204,7 +204,12 @@ fn flood_above_a_low_request_rate_limit_delays_no_other_bank() {
     let mut plan = Plan::from_scenario(scenario, Policy::Fixed(ProtocolKind::Zyzzyva), 0);
     plan.noise.tick_us = MILLISECOND;
     plan.config.mempool.cluster_requests_per_s = 400;
-    let requests = Vec::from_iter(run_checked(&plan).requests.into_iter().filter(|request| {
+    assert_other_banks_are_served(&plan, 500);
+}
+
+/// Asserts that the banks other than 0 send over `min_count` transfers, and each settles within 3.5 s.
+fn assert_other_banks_are_served(plan: &Plan, min_count: usize) {
+    let requests = Vec::from_iter(run_checked(plan).requests.into_iter().filter(|request| {
         request.operation.get_transfer().is_some_and(|(from, ..)| from.bank.0 != 0)
     }));
     let failures = requests.iter().filter(|request| {
@@ -212,7 +217,23 @@ fn flood_above_a_low_request_rate_limit_delays_no_other_bank() {
             || request.answered_at - request.due_at > 7 * SECOND / 2
     });
     let (failure_count, request_count) = (failures.count(), requests.len());
-    assert!(failure_count == 0 && request_count > 500, "{failure_count} of {request_count} failed");
+    assert!(request_count > min_count, "request_count is {request_count}");
+    assert!(failure_count == 0, "{failure_count} of {request_count} are refused or late");
+}
+
+/// Bank 0 offers three times what the uplinks carry, and the others together a sixth of it.
+#[test]
+#[should_panic(expected = "are refused or late")] // journal/bugs/b1553-large-requests-take-other-shares.md
+fn flood_of_large_requests_on_narrow_links_delays_no_other_bank() {
+    let mut scenario = Scenario::parse_toml(FLOOD_SCENARIO).unwrap();
+    (scenario.request_bytes, scenario.workload.bank_zipf) = (120_000, 4.5);
+    for (phase, rate) in scenario.phases.iter_mut().zip([2.0, 2_000.0, 75.0]) {
+        (phase.rate, phase.bandwidth_mbit) =
+            (wulan_lab::scenario::Rate::Constant(rate), Some(20.0));
+    }
+    let mut plan = Plan::from_scenario(scenario, Policy::DEFAULT, 0);
+    plan.noise.tick_us = MILLISECOND;
+    assert_other_banks_are_served(&plan, 20);
 }
 
 #[test]
