@@ -147,6 +147,21 @@ async fn rows_without_a_proof_need_equal_pages_of_more_than_f_members() {
     }
 }
 
+#[tokio::test]
+async fn rows_without_a_proof_are_read_while_a_member_is_absent() {
+    let keys = servers::start_refusing_servers(|keyring, kind| match kind {
+        _ if keyring.own_id == 2 => Err(Refusal::NotReady),
+        QueryKind::LatestSummary => Ok(servers::create_upgraded_summary(keyring, 9)),
+        QueryKind::Feed { start, .. } if start.height < 5 => {
+            Ok(QueryAnswer::Page(Page { next: create_position(5), ..Page::default() }))
+        }
+        _ => Err(Refusal::TooOld),
+    });
+    let client = create_client(&keys.await, SHORT_TIMEOUT);
+    let page = client.read_page(FEED, create_position(1), 1).await.unwrap();
+    assert_eq!(page.next, create_position(5));
+}
+
 fn create_resolution(committee: &Committee) -> Entry {
     let (from, to, amount) = create_transfer_entry(2, 0, 1).operation.get_transfer().unwrap();
     let transfer = ReferencedTransfer::new(from, to, amount, "A".parse().unwrap(), TEXT);

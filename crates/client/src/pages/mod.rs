@@ -298,6 +298,14 @@ impl Client {
                 Err(ClientError::Refused(Refusal::TooOld)) => {
                     return self.read_unproven_page(request).await.map(VerifiedPage::new);
                 }
+                // The absent members need not be waited for if f + 1 others have the rows.
+                Err(error @ ClientError::ArchivesUnavailable { .. }) => {
+                    return self
+                        .read_agreed_rows(request)
+                        .await
+                        .map(VerifiedPage::new)
+                        .or(Err(error));
+                }
                 Err(error) => return Err(error),
             }
         }
@@ -315,13 +323,17 @@ impl Client {
         }
     }
 
+    async fn read_agreed_rows(&self, request: PageRequest) -> Result<Page, ClientError> {
+        match request.with_events {
+            true => self.read_agreed_events(request).await,
+            false => self.read_agreed_page(request).await,
+        }
+    }
+
     /// Reads a page that every member refuses to prove. Lost blocks can break the path from a retired
     /// committee's header to a current one.
     async fn read_unproven_page(&self, request: PageRequest) -> Result<Page, ClientError> {
-        let result = match request.with_events {
-            true => self.read_agreed_events(request).await,
-            false => self.read_agreed_page(request).await,
-        };
+        let result = self.read_agreed_rows(request).await;
         if !matches!(result, Err(ClientError::Refused(Refusal::TooOld))) {
             return result;
         }
