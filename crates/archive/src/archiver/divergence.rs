@@ -28,8 +28,8 @@ impl Archiver {
     fn record_dispute(&self, heights: &HeightSet) {
         for run in heights.iter() {
             tracing::warn!(heights = ?run, "the archive may have blocks of an abandoned chain");
-            self.state.lock().record_dispute(run.clone());
         }
+        self.state.lock().record_dispute(heights);
     }
 
     fn select_view(&self, visible_heights: &HeightSet) -> ArchiveStore {

@@ -97,10 +97,11 @@ impl State {
         let certified = subtract_heights(current.clone(), &stored.disputed_heights);
         stored.proven_heights.extend(&stored.select_heights(|_| true) & &certified);
         self.adopted_inventory_count += 1;
-        stored.inherited_heights = subtract_heights(stored.inherited_heights, &current);
+        stored.inherited_heights = subtract_heights(stored.inherited_heights, &certified);
         if saved.is_some() {
             self.inventory.inherited_heights =
                 &self.inventory.inherited_heights & &stored.inherited_heights;
+            self.inventory.suspended_heights.clear();
             self.inventory.disputed_heights.extend(stored.disputed_heights.clone());
             self.inventory.uncompared_height =
                 Some(self.inventory.get_uncompared_height().max(stored.get_uncompared_height()));
@@ -154,6 +155,13 @@ impl State {
     }
 
     pub fn record_proof(&mut self, heights: Heights) {
+        if self.inventory.suspended_heights.contains(heights.end()) {
+            // The lower heights precede the fork, also those below a gap, which nothing can prove.
+            let lower = 1..=*heights.end();
+            let released = &self.inventory.suspended_heights & &create_set(lower.clone());
+            self.inventory.inherited_heights.extend(released);
+            self.inventory.suspended_heights.remove(lower);
+        }
         self.inventory.inherited_heights.remove(heights.clone());
         self.inventory.proven_heights.insert(heights);
     }
@@ -177,11 +185,18 @@ impl State {
         self.unrefuted_heights.remove(heights);
     }
 
-    pub fn record_dispute(&mut self, heights: Heights) {
-        self.inventory.inherited_heights.remove(heights.clone());
-        self.inventory.proven_heights.remove(heights.clone());
-        self.inventory.disputed_heights.insert(heights);
-        self.dispute_count += 1;
+    pub fn record_dispute(&mut self, heights: &HeightSet) {
+        let inventory = &mut self.inventory;
+        let suspended = &inventory.proven_heights & heights;
+        if !suspended.is_empty() {
+            inventory.suspended_heights = suspended;
+        }
+        for run in heights.iter() {
+            inventory.inherited_heights.remove(run.clone());
+            inventory.proven_heights.remove(run.clone());
+            inventory.disputed_heights.insert(run.clone());
+            self.dispute_count += 1;
+        }
     }
 
     /// Returns the lowest unproven height that awaits its check. After the last check, it accepts

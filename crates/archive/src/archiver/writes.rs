@@ -31,6 +31,7 @@ impl Archiver {
         plan: &WritePlan,
     ) -> Result<()> {
         let (segment, heights) = (assembled.segment, assembled.segment.get_heights());
+        self.state.lock().inventory.suspended_heights.remove(heights.clone());
         self.store_files(assembled, plan)?;
         let Inspection { damaged_files, completeness, .. } =
             self.inspect_segment(assembler, segment)?;

@@ -37,6 +37,10 @@ pub(crate) struct Inventory {
     /// certificates prove nothing, so only a later block adds them to `proven_heights`.
     #[serde(default)]
     pub disputed_heights: HeightSet,
+    /// The heights that the latest dispute has taken from `proven_heights`, and whose files have not
+    /// been written since. A proof of one shows that the fork is above it.
+    #[serde(default)]
+    pub suspended_heights: HeightSet,
     /// The segments up to this height await the comparison with the later ones. `None` means all.
     #[serde(default)]
     pub uncompared_height: Option<Height>,

@@ -185,6 +185,25 @@ fn abandoned_blocks_above_the_inventory_prove_nothing() {
 }
 
 #[test]
+fn blocks_below_a_gap_are_valid_again_only_if_an_own_later_block_is_proven() {
+    let chain = Chain::new(4);
+    for (fork_height, expected) in [(7, vec![1..=2, 4..=9]), (5, vec![4..=9])] {
+        let (mut archive, continued) =
+            (chain.create_pruned_member(PAYEE), chain.forge_blocks(fork_height..=9));
+        for heights in [1..=2, 4..=6, 7..=9] {
+            archive.store_segment(heights.clone(), chain.seal_segment(PAYEE, heights));
+        }
+        archive.run_check(CheckDepth::Names);
+        archive.retain_blocks(&continued, 4);
+        for _ in 0..2 {
+            archive.restart_process();
+            archive.run_check(CheckDepth::Names);
+        }
+        assert_eq!(archive.run_check(CheckDepth::Contents).archived_heights, expected);
+    }
+}
+
+#[test]
 fn next_segment_of_a_peer_refutes_an_abandoned_chain() {
     let [abandoned, continued] = &create_chains(5);
     let archive = abandoned.create_full_archive(PAYEE);
