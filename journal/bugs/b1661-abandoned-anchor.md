@@ -10,4 +10,7 @@
 
 **Cost and limits.** Until then a restore takes no block above the data directory's. Afterwards, a restore could still fetch later abandoned blocks from a peer that has not noticed the difference; the next comparison disputes them.
 
-**Test.** `abandoned_blocks_above_the_inventory_prove_nothing`.
+**Still open.** The replica attests the first new segment when it closes, and the archive withdraws that only once it is sealed and compared. With a retention of 3 s, 1 of 7 runs pruned it in between, which lost the ledger's block 80 and withheld its segment.
+A fix needs an attestation that names the segment's id.
+
+**Tests.** `abandoned_blocks_above_the_inventory_prove_nothing`. `abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed` is expected to fail.

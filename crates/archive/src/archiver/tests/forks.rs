@@ -265,3 +265,14 @@ fn joined_archive_serves_the_real_blocks_that_no_peak_proves() {
     assert_eq!(heights.last(), Some(&(7..=9)));
     assert_eq!(heights, [1..=3, 7..=9], "the real blocks below the fork are missing");
 }
+
+/// B1661. The replica attests a segment when it closes, which precedes the comparison.
+#[test]
+#[should_panic(expected = "an abandoned block is attested")]
+fn abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed() {
+    let [abandoned, continued] = &create_chains(5);
+    let archive = abandoned.create_full_archive(PAYEE);
+    archive.seal_blocks(continued, 3);
+    archive.archiver.upload_segments().unwrap();
+    assert_eq!(archive.get_status().archived_heights, [1..=3], "an abandoned block is attested");
+}
