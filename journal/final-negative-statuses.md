@@ -16,18 +16,19 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 | `resolve_conflict`, with an entry | `AM05` | The record has the same rule and other content, and the verified first entry has another content tag. |
 | `resolve_conflict`, without one | `AM05` | f + 1 replicas state that the reference's record is a rejection, so it binds any content. |
 | `find_latest_result` | `AM05` | The record is an imported settlement, or has another rule. The verified entry that settled under the reference has a comparable content tag, which differs. |
-| `restore_record` | The earlier reason | f + 1 replicas state that rejection of the reference, and the ledger then records it as an imported verdict. |
-| `compare_attributes` | `AM05` | The verified remittance of the copy that settled has other attributes in its supplementary data. |
-| `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. Or the own reference has an entry of the same rule with another tag, and no claim gives it to another bank's payment. |
+| `restore_record` | The earlier reason | f + 1 replicas state that the history has an instant verdict under the reference, and that its latest verdict, of any content and day, is that rejection. The ledger then records it as an imported verdict. |
+| `compare_attributes` | `AM05` | The verified remittance of the copy that settled has other attributes in the supplementary data of the transaction itself. It is not recorded, and becomes `PDNG` once that remittance is pruned. |
+| `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. |
 | `Derivation::find_record`, for a rejected entry | Its reason | That entry has the return's tag, or returns its credit under the reference that a claim of equal content names. |
 | `Derivation::find_claimed_result` | The ledger's reason | A claim of equal content names the reference, whose verified entry is a rejected return of the same credit. |
 | `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element, or persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
+| `reject_payment`, for a return without `RtrId` | Its fault | It sends no request. f + 1 replicas state an earlier record of an invalid transaction under its reference, whose verified entry has its content tag. |
 | `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, or has a comparable entry with another tag; and the stated date has not expired. |
 | `reject_payment`, without a reference | The fault | The bytes have no id under which a copy could have been paid. |
 | `separate_returns` | `AM05` | An earlier transaction of the message has the same content and name of its credit, and no `RtrId`. That holds in any state of the directory. One with other content is first looked up, as above. |
 | `send_recall` | `CH17`, `FF01` | The receipt of a rejection that is recorded under the recall's reference. |
 | `reject_transaction`, for a recall | The fault | Its ids or its agents' elements are malformed, or no element names the payer, in any state of the ledger. |
-| `read_status`, `answer_credit` | The payment's | One of the first three rows, for an entry that matches every stated value. A date, or else `OrgnlMsgId`, counts only beside a `TxId` alone. If the entry is pruned, its record has the stated position, or the stated reference and nothing else is stated that the entry could contradict. |
+| `read_status`, `answer_credit` | The payment's | One of the first three rows, for an entry that matches every stated value. A date, or else `OrgnlMsgId`, counts only beside a `TxId` alone; a rejection has no message, so it answers no enquiry whose other ids come without a date. If the entry is pruned, its record has the stated position, or the stated reference and nothing else is stated that the entry could contradict. |
 | `prefer_return` | The return's | The same, for a return with that `RtrId`. The record of an invalid transaction counts only at a stated position, or if a credit has the stated UETR. |
 | A dry run, in `payment/plan.rs` | That of `DeadlinePassed` | None from the ledger: the row is unpaid, and its deadline has passed by the local clock. A dry run only predicts. |
 
@@ -39,6 +40,7 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 - A malformed copy without any valid date is rejected if its settlement is pruned and its record has expired.
 - `AM05` concerns the content that was delivered. A return with an `RtrId` is other content once a position is added.
 - An enquiry with only a `TxId` gets the status of the latest payment with it, also if a later one is on its way.
+- A gateway of 0.5.0 answers `ACSC` for a copy with other attributes.
 - A recall that an earlier release delivered is rejected if this one finds its ids malformed.
 
 ## Requests, files and reads
@@ -50,6 +52,7 @@ The command line, Python and the gateway take these from the client, and add no 
 | `Status::Rejected` of a command, `rejected` in Python | Exit code 3 | The verified receipt of a rejection, or of the verdict that the request repeats. A rejection that says nothing about other copies is inconclusive. |
 | `accept`, `decline` | Exit code 3 | The verified receipt that has ended the reservation in the other way. |
 | A row of a payment file, in `Payer` | `rejected`, and exit code 3 for the run | A recorded rejection, or one that repeats after every earlier request has expired ([B816](bugs/b816-rejected-row-settles.md)). |
+| A dry run of a file | Exit code 3 | It only predicts: the rows' statuses, and their deadlines by the local clock. |
 | `look_up_execution` | `never_executed` | f + 1 members have signed the absence with current keys, which each does only after the request's expiry. The id of an idempotent operation is inconclusive instead. |
 | `resolve_unexecuted` | `never_executed` | Those absences, or the verified receipt of another request with the id. Only an operation that is not idempotent gets it. |
 | `run_find_payment` | `not_found`, exit code 3 | Every block of the period is readable up to a known end, and has no settlement, open reservation or funding order with the reference. Another party's indexes do not count: the blocks are then verified ([B836](bugs/b836-find-payment-denies-settlements.md)). |

@@ -10,7 +10,7 @@
 
 **Cost.** A hub must not take an underlying transfer's agents for the sender.
 
-**What stays a substitute.** A message must read, to an ordinary XML reader, as what settled. These do not, so passing them on would reopen [B860](b860-document-reads-differently.md) or B861. The substitute has the whole document as its text.
+**What stays a substitute.** A message must read, to an ordinary XML reader, as what settled. These do not, so passing them on would reopen [B860](b860-document-reads-differently.md) or B861. The substitute has the whole document as its text. The sender's gateway could refuse them instead, but would then reject payments that 0.5.0 settles.
 
 | The message | A reader that selects by name finds |
 |---|---|

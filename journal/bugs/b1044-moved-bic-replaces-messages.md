@@ -15,7 +15,7 @@
 | Option | Why not |
 |---|---|
 | Ask the replicas | The state has only the present directory, and no index finds the proposals that changed it. Either needs a new disk format. |
-| Remember earlier directories in the gateway | A restart loses them, so one event would differ between gateways, and between two reads. |
+| Remember earlier directories in the gateway | It would help only a gateway that has run since before the move, and only for payments that certainly preceded its last read of the old directory. Not tried. |
 | Accept a BIC that is now another bank's | That is B861: any bank could send under it. |
 
 **Test.** Case 6 of `test_a_valid_message_is_passed_on`. The test of mutations now compares the location of the receiving side's agents instead of their values. `test_a_message_outlasts_a_move_of_its_senders_bic` is expected to fail.

@@ -266,6 +266,7 @@ def test_a_credit_is_found_after_its_payers_agent_has_moved(network, hubs, tmp_p
     parties = format_parties(0, 1).replace(BICS[0], "HHHHESMMXXX")
     for bank, definition, own_ids, expected in [
         (0, ENQUIRY, ids, "ACSC"),
+        (0, ENQUIRY, format_ids(number=130), "ACSC"),
         (1, ENQUIRY, ids, "ACSC"),
         (1, ENQUIRY, format_ids(transaction="R130", number=130), "ACSC"),
         (1, RECALL_ANSWER, ids, "ACTC"),

@@ -127,14 +127,16 @@ def pay_instantly(hubs, name, date, answer):
 def test_a_date_tells_two_credits_apart(hubs):
     name = format_ids("E1", "D")
 
-    def read_status(date):
-        ids = name + format_date(date)
+    def read_status(date, group=""):
+        ids = group + name + format_date(date)
         return hubs[2].read_statuses(format_returns(format_return(ids, return_id="D0", payee=2)))
 
     first = pay_instantly(hubs, "D", "2021-01-01", ACCEPTANCE)
     wait_for_search(hubs[2], "D", first)
     # It may concern a pruned credit.
     assert read_status("2020-01-01") == ["PDNG NOOR"]
+    group = "<OrgnlGrpInf><OrgnlMsgId>M2</OrgnlMsgId></OrgnlGrpInf>"
+    assert read_status("2021-01-01", group) == ["PDNG NOOR"]
     second = pay_instantly(hubs, "D", "2022-01-01", ACCEPTANCE)
     wait_for_search(hubs[2], "D", second)
     pay_instantly(hubs, "D", "2021-01-01", "<TxSts>RJCT</TxSts>")

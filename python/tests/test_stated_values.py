@@ -62,8 +62,11 @@ def test_an_enquiry_by_a_transaction_id_matches_the_date_and_the_message(hubs):
     tomorrow = datetime.datetime.now(datetime.UTC) + datetime.timedelta(days=1)
     for elements, expected in [
         (format_date(TODAY) + format_group("M2"), ["ACSC", "RJCT"]),
-        (format_group("M&amp;1"), ["ACSC", "RJCT"]),
-        (format_group("M2"), ["PDNG", "RJCT"]),
+        ("", ["ACSC", "RJCT"]),
+        # The ledger has no message of a rejected payment.
+        (format_group("M&amp;1"), ["ACSC", "PDNG"]),
+        ("<OrgnlEndToEndId>E10</OrgnlEndToEndId>", ["ACSC", "PDNG"]),
+        (format_group("M2"), ["PDNG", "PDNG"]),
         (format_date(OTHER_DATE), ["PDNG", "PDNG"]),
         (f"<AccptncDtTm>{tomorrow.isoformat()}</AccptncDtTm>", ["PDNG", "PDNG"]),
     ]:
@@ -72,6 +75,28 @@ def test_an_enquiry_by_a_transaction_id_matches_the_date_and_the_message(hubs):
             for name in ("T-10", "T-11")
         ]
         assert [hubs[0].read_statuses(own)[0].split()[0] for own in enquiries] == expected, elements
+
+
+def test_the_acceptance_time_of_an_enquiry_prevails_over_its_date(hubs):
+    now = datetime.datetime.now(datetime.UTC)
+    times = [
+        f"<AccptncDtTm>{own.isoformat()}</AccptncDtTm>"
+        for own in (now, now - datetime.timedelta(days=2))
+    ]
+    instrument = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
+    for name, amount, expected in [("T-15", "5", "ACSC"), ("T-16", "9000000", "RJCT AM04")]:
+        message = format_payment(15, name, has_uetr=False).replace(">5<", f">{amount}<")
+        message = message.replace(f">{TODAY}<", f">{OTHER_DATE}<")
+        assert hubs[0].read_statuses(
+            message.replace("<ChrgBr>", f"{instrument}{times[0]}<ChrgBr>")
+        ) == [expected]
+        ids = format_ids(transaction=name) + format_date(OTHER_DATE)
+        wait_until(
+            lambda ids=ids, expected=expected: (
+                hubs[0].read_statuses(format_about(ENQUIRY, ids, times[0])) == [expected]
+            )
+        )
+        assert hubs[0].read_statuses(format_about(ENQUIRY, ids, times[1]))[0].split()[0] == "PDNG"
 
 
 def test_an_answer_by_a_transaction_id_matches_the_date_and_the_message(hubs):
@@ -172,6 +197,16 @@ def test_a_recall_of_an_earlier_payment_goes_to_its_receiver(hubs):
     assert hubs[2].find_event("recall", "T-100").get("from") == "0-5"
 
 
+def test_a_rejected_payment_does_not_hold_back_the_recall_of_an_earlier_one(hubs):
+    payment = format_payment(105, "T-105", has_uetr=False).replace(">5<", ">9000000<")
+    assert hubs[0].read_statuses(payment) == ["RJCT AM04"]
+    name = format_ids(transaction="T-105")
+    assert read_final_statuses(hubs[0], format_about(ENQUIRY, name)) == ["RJCT AM04"]
+    for date, expected in [(TODAY, "PDNG NOOR"), (OTHER_DATE, "ACTC")]:
+        recall = format_about(RECALL, name + format_date(date), format_parties(0, 1), number=105)
+        assert hubs[0].read_statuses(recall) == [expected]
+
+
 def test_a_recall_answer_to_an_unknown_bank_is_not_rejected(hubs):
     message = add_receiver(format_followup(RECALL_ANSWER, 110), "ZZZZDEFFXXX")
     assert hubs[1].read_statuses(message) == ["PDNG RC01"]
@@ -236,6 +271,18 @@ def test_a_changed_attribute_is_a_conflict(network, hubs, tmp_path):
     for name, expected in [("Alice", "ACTC"), ("Bob", "PDNG AM05")]:
         recall = add_supplement(format_followup(RECALL, 160), f'beneficiary="{name}"', "TxInf")
         assert read_final_statuses(hubs[0], recall) == [expected]
+
+
+def test_only_the_attributes_of_the_transaction_count_and_they_always_do(hubs):
+    for share in "12":
+        message = add_supplement(format_payment(165), 'share="1"')
+        message = add_supplement(message, f'sent="{share}"', "FIToFICstmrCdtTrf")
+        assert read_final_statuses(hubs[0], message) == ["ACSC"]
+    # A malformed time makes this copy invalid, as an unknown agent would.
+    invalid = add_supplement(format_payment(165), 'share="2"').replace(
+        "<ChrgBr>", "<XpryDtTm>x</XpryDtTm><ChrgBr>"
+    )
+    assert hubs[0].read_statuses(invalid) == ["RJCT AM05"]
 
 
 def test_a_credit_of_a_bank_without_a_replica_makes_an_enquiry_ambiguous(

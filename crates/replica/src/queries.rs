@@ -94,12 +94,14 @@ pub(crate) enum ReadKind {
         payer_bank: BankId,
         reference: Reference,
         certified_height: Height,
+        unavailable_heights: RangeInclusiveSet<Height>,
         progress: Box<SearchProgress>,
     },
     /// It becomes the `Credit` below the entry at `later`.
     EarlierCredit {
         access: Access,
         later: EntryPosition,
+        unavailable_heights: RangeInclusiveSet<Height>,
     },
     Search {
         id: RequestId,
@@ -305,9 +307,11 @@ impl ReadKind {
                 payer_bank,
                 ref reference,
                 certified_height,
+                ref unavailable_heights,
                 ref mut progress,
             } => {
                 let position = HistorySearch::new(history, access, certified_height)?
+                    .exclude_heights(unavailable_heights.clone())
                     .find_credit(payer_bank, reference, progress)?;
                 create_payment_answer(
                     &read_certified_block(history, position.height)?,
@@ -315,7 +319,7 @@ impl ReadKind {
                     access,
                 )?
             }
-            Self::EarlierCredit { access, later } => {
+            Self::EarlierCredit { access, later, ref unavailable_heights } => {
                 // A replica that has pruned this block has no earlier one either.
                 if later.height < *history.get_heights().start().max(&1) {
                     return Err(Refusal::NotAuthorized.into());
@@ -331,6 +335,7 @@ impl ReadKind {
                     payer_bank: transfer.from.bank,
                     reference: transfer.reference.clone(),
                     certified_height: later.height - 1,
+                    unavailable_heights: unavailable_heights.clone(),
                     progress: Box::default(),
                 };
                 self.read_answer(store, history, keyring)?

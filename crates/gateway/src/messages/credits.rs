@@ -24,6 +24,7 @@ impl MessageRun {
         if original.position.is_some() {
             return self.find_stated_credit(original).await;
         }
+        let _permit = self.selection_permits.acquire().await?;
         let mut result = self.search_credit(original).await?;
         // The replicas may have lacked a new credit with the same `TxId`.
         if original.get_uetr().is_none() && result.as_ref().is_ok_and(may_be_reused) {

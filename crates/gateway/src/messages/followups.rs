@@ -60,6 +60,16 @@ impl MessageRun {
                     "the payment with that id is pruned, so its other values cannot be compared; state only one id, or the position",
                 )
             }
+            Ok(FoundPayment { entry: Some((entry, _)), .. })
+                if first_kind == PaymentKind::Transfer
+                    && entry.operation.get_return().is_none()
+                    && entry.classify_row().is_none()
+                    && original.needs_message() =>
+            {
+                create_pending_status(
+                    "the latest payment with that id is rejected, so the ledger has no message to compare; state its date",
+                )
+            }
             Ok(payment) => TransactionStatus::from_result(&payment.result),
             Err(miss) => miss.into_status(),
         })

@@ -337,6 +337,16 @@ impl MessageRun {
                 }
                 // The record of a debit may outlast its block.
                 Err(Miss::Absent(_)) if may_be_debit => {}
+                // The payer's agent may have been this bank's, which its own message then shows.
+                Err(miss @ Miss::Absent(_))
+                    if original.get_uetr().is_some() && original.has_agent() =>
+                {
+                    let debit = self.search_debit(original, kind, true).await?.ok();
+                    let has_message = |own: &FoundPayment| {
+                        own.entry.as_ref().is_some_and(|(entry, _)| entry.classify_row().is_some())
+                    };
+                    return Ok(debit.filter(has_message).ok_or(miss));
+                }
                 Err(miss) => return Ok(Err(miss)),
             }
         }

@@ -10,7 +10,7 @@ use wulan_payment_file::iso20022::{
 use wulan_payment_file::{
     Code, Ledger, Row, RowResult, RowStatus, find_recorded_result, pay_transaction,
 };
-use wulan_types::{PaymentStatus, Rejection};
+use wulan_types::{PaymentStatus, Rejection, StatusSubject};
 
 use super::originals::Miss;
 use super::run::Attempt;
@@ -92,7 +92,35 @@ impl MessageRun {
         Ok(TransactionStatus::from_fault(StatusCode::Rejected, fault))
     }
 
+    /// Returns the settlement of a copy with the same reference. It uses only batched reads, so the repeat
+    /// of a large message leaves its searches to the returns that are not paid yet.
+    async fn find_settled_copy(
+        &self,
+        instruction: &ReturnInstruction,
+    ) -> Result<Option<RowResult>> {
+        let mut probe = instruction.create_unpayable_row();
+        // Without terms, its status needs no search of the history.
+        let content_tag = std::mem::take(&mut probe.terms).content_tag;
+        let read_status = async |subject| {
+            anyhow::Ok(self.ledger.read_statuses([subject].into_iter(), 0).await?[0])
+        };
+        if probe.attributes.is_none()
+            && read_status(probe.create_subject()).await? != PaymentStatus::Unused
+            && let PaymentStatus::Settled(position) =
+                read_status(StatusSubject::Reference(probe.reference)).await?
+            && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
+            && content_tag
+                .is_some_and(|tag| self.ledger.has_content_tag(&receipt.proof.entry.operation, tag))
+        {
+            return Ok(Some(RowResult::from_settlement(position, true)));
+        }
+        Ok(None)
+    }
+
     pub(super) async fn pay_return(&self, instruction: &ReturnInstruction) -> Result<Attempt> {
+        if let Some(result) = self.find_settled_copy(instruction).await? {
+            return Ok(Ok(TransactionStatus::from_result(&result)));
+        }
         let fault = match self.find_returned_credit(instruction.get_original()).await? {
             Ok(credit) if credit.get_reservation_position().is_some() => {
                 let cause = "the original is still reserved; decline it with a pacs.002";

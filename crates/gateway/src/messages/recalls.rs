@@ -93,7 +93,14 @@ impl MessageRun {
         } else {
             original.clone()
         };
-        let miss = match self.find_payment(&routed, PaymentKind::Transfer, true).await? {
+        let mut result = self.find_payment(&routed, PaymentKind::Transfer, true).await?;
+        // An unpaid one must not hold back the recall of an earlier one.
+        if routed != original
+            && result.as_ref().is_ok_and(|own| own.result.status != RowStatus::Settled)
+        {
+            result = self.find_payment(&original, PaymentKind::Transfer, true).await?;
+        }
+        let miss = match result {
             Err(miss @ (Miss::OtherPayment(_) | Miss::OtherEntry(_)))
                 if message.kind == RecallKind::Request =>
             {

@@ -6,7 +6,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::sleep_until;
 use wulan_payment_file::MessageTimes;
 use wulan_payment_file::iso20022::{
@@ -17,6 +17,9 @@ use wulan_payment_file::iso20022::{
 use super::MessageService;
 use super::ledger::MessageLedger;
 
+/// Keeps the searches of one message busy, while some of its returns wait for a remittance.
+const MAX_SELECTIONS: usize = 64;
+
 /// A transaction's status, or else why it is to be rejected.
 pub(super) type Attempt = Result<TransactionStatus, InvalidTransaction>;
 
@@ -25,6 +28,8 @@ pub(super) struct MessageRun {
     pub ledger: MessageLedger,
     pub times: Option<MessageTimes>,
     pub kind: MessageKind,
+    /// A return by name needs two searches. Without this limit, all first ones would precede any second.
+    pub selection_permits: Semaphore,
     bytes: Bytes,
     received_at: Instant,
     /// By transaction, under settings that reflect every change from before `received_at`.
@@ -45,6 +50,7 @@ impl MessageRun {
             ledger,
             times: header.times,
             kind,
+            selection_permits: Semaphore::new(MAX_SELECTIONS),
             bytes,
             received_at,
             current_instructions,

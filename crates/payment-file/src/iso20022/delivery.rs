@@ -229,7 +229,10 @@ impl DeliveryReader<'_> {
             let invalid = match instruction {
                 Instruction::Pay(row) => InvalidTransaction {
                     fault: fault.clone(),
-                    rows: vec![Row::create_unpayable(self.bank, row.reference.clone(), row.terms)],
+                    rows: vec![Row {
+                        attributes: row.attributes.take(),
+                        ..Row::create_unpayable(self.bank, row.reference.clone(), row.terms)
+                    }],
                     needs_record: true,
                     has_derived_reference: false,
                     derived_return: None,
@@ -273,8 +276,10 @@ impl DeliveryReader<'_> {
             terms
         };
         let references = list_possible_references(kind, header, record).into_iter();
-        let rows =
-            Vec::from_iter(references.map(|own| Row::create_unpayable(self.bank, own, terms)));
+        let rows = Vec::from_iter(references.map(|own| Row {
+            attributes: record.find_attributes(),
+            ..Row::create_unpayable(self.bank, own, terms)
+        }));
         let needs_record = fault.depends_on_state()
             || fault.is_ambiguous
             || has_zone_fault(records, &self.rules.time_zone)

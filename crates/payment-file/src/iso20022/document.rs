@@ -13,7 +13,7 @@ use super::content::{compute_content_tag, format_remittance};
 use super::elements::check_elements;
 use super::kind::MessageKind;
 use super::named_elements::{CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS};
-use super::record::Record;
+use super::record::{Attributes, Record};
 use super::references::{TransactionIds, parse_reference, read_ids};
 use super::terms::parse_date;
 use super::xml_reader::MessageReader;
@@ -241,18 +241,10 @@ impl Document {
         hash_value("untagged-parts", &(Vec::from_iter(digests), &self.transaction.attributes))
     }
 
-    pub(crate) fn has_attributes(&self) -> bool {
-        self.transaction.attributes.iter().any(|own| !own.is_empty())
-    }
-
-    /// `other` has the same content tag. Only one may have the supplementary data of its whole message,
-    /// which comes last, and which release 0.5.0 dropped.
-    pub(crate) fn has_attributes_of(&self, other: &Self) -> bool {
-        self.transaction
-            .attributes
-            .iter()
-            .zip(&other.transaction.attributes)
-            .all(|(own, other)| own == other)
+    /// `attributes` are those of a transaction with the same content tag. The supplementary data of a
+    /// whole message follows them here, and is no part of the transaction.
+    pub(crate) fn has_attributes(&self, attributes: &Attributes) -> bool {
+        self.transaction.attributes.iter().zip(attributes).all(|(own, other)| own == other)
     }
 
     pub(super) fn find_settlement_date(&self) -> Option<Date> {

@@ -192,13 +192,16 @@ impl<'a> FollowupReader<'a> {
             payee_paths = vec![(record, "Assgne"), (&self.header, "Assgne/Agt")];
         }
         original.payee_bank = self.find_account(&payee_paths).map(|own| own.bank);
-        if self.kind == MessageKind::StatusRequest {
-            let find_date = || Some(self.rules.time_zone.get_date(find_acceptance_time(record)?));
-            original.date = original.date.or_else(find_date);
-        }
+        // In a pacs.002, that time may be the payee's own.
+        let accepted_at =
+            find_acceptance_time(record).filter(|_| self.kind == MessageKind::StatusRequest);
         // A camt.029 goes to the payer's bank, whichever of its payments it concerns.
         if self.kind != MessageKind::RecallAnswer {
-            original.set_origin(self.groups.get_message_id(record), &self.rules.time_zone);
+            original.set_origin(
+                accepted_at,
+                self.groups.get_message_id(record),
+                &self.rules.time_zone,
+            );
         }
         // A pacs.002 moves money, so its agents must match in any case.
         if self.kind != MessageKind::Status {

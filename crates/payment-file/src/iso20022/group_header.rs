@@ -14,7 +14,7 @@ use super::fault::{
     WRONG_TRANSACTION_COUNT, WithCode, ZERO_AMOUNT,
 };
 use super::kind::MessageKind;
-use super::record::Record;
+use super::record::{Attributes, Record};
 use super::references::parse_reference;
 use super::terms::{Timing, find_creation_time};
 use super::xml_reader::MessageReader;
@@ -39,6 +39,10 @@ pub struct Transaction<'a> {
 impl Transaction<'_> {
     pub fn create_document(&self) -> Option<Box<str>> {
         Some(self.documents?.create_document(self.record).into())
+    }
+
+    pub fn find_attributes(&self) -> Option<Box<Attributes>> {
+        self.documents.and(self.record.find_attributes())
     }
 
     pub fn get_preamble_length(&self) -> usize {

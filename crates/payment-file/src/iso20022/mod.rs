@@ -51,6 +51,7 @@ pub use self::followups::{Followup, RecallMessage};
 pub use self::kind::MessageKind;
 pub use self::origin::Origin;
 pub use self::original::{Original, describe_mismatch, lacks_transaction_id};
+pub use self::record::Attributes;
 pub use self::references::is_uetr;
 pub(crate) use self::references::{check_id_spelling, list_id_spellings};
 pub use self::returns::{MAX_STALENESS, ReturnInstruction, ReturnMessage, resolve_returns};

@@ -40,49 +40,75 @@ impl Origin {
 
 /// What a transaction states of its original's [`Origin`].
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(super) enum StatedOrigin {
-    /// With the times of that day. A payment may have had several messages, so its date prevails.
-    Date(Date, Range<Micros>),
-    MessageId(Box<str>),
+pub(super) struct StatedOrigin {
+    /// With the times of that day.
+    date: Option<(Date, Range<Micros>)>,
+    /// The times of the day of its acceptance.
+    acceptance_times: Option<Range<Micros>>,
+    message_id: Option<Box<str>>,
 }
 
 impl StatedOrigin {
-    pub fn new(date: Option<Date>, message_id: &str, time_zone: &TimeZone) -> Option<Self> {
-        if let Some(date) = date {
-            return Some(Self::Date(
-                date,
-                time_zone.get_day_start(date)..time_zone.get_day_end(date),
-            ));
-        }
+    pub fn new(
+        date: Option<Date>,
+        accepted_at: Option<Micros>,
+        message_id: &str,
+        time_zone: &TimeZone,
+    ) -> Option<Self> {
+        let get_times = |date| time_zone.get_day_start(date)..time_zone.get_day_end(date);
+        let acceptance_date = accepted_at.map(|time| time_zone.get_date(time));
         // A substitute has its position as its id.
         let is_absent = is_absent_id(message_id) || message_id.parse::<EntryPosition>().is_ok();
-        (!is_absent).then(|| Self::MessageId(normalize_id(message_id).into()))
+        let origin = Self {
+            date: date.or(acceptance_date).map(|date| (date, get_times(date))),
+            acceptance_times: acceptance_date.map(get_times),
+            message_id: (!is_absent).then(|| normalize_id(message_id).into()),
+        };
+        (origin.has_date() || !is_absent).then_some(origin)
     }
 
+    pub fn has_date(&self) -> bool {
+        self.date.is_some()
+    }
+
+    /// A payment may have had several messages, so its own date prevails over the id of one.
     pub fn check_origin(&self, origin: &Origin) -> Result<()> {
-        match self {
-            Self::Date(date, times) => {
-                let has_date = origin.date.is_some_and(|own| match own {
-                    PaymentDate::Day(day) => day == *date,
-                    PaymentDate::AcceptedAt(time) => times.contains(&time),
-                });
-                ensure!(
-                    has_date
-                        || origin.settlement_date == Some(*date)
-                        || origin.ledger_time.is_some_and(|time| times.contains(&time)),
-                    "its date does not match {date}; correct that, or state the position"
-                );
+        if let Some((date, times)) = &self.date {
+            let is_executed_at = |times: &Range<Micros>| {
+                origin.ledger_time.is_some_and(|time| times.contains(&time))
+            };
+            let has_own_date = match (origin.date, &self.acceptance_times) {
+                (Some(PaymentDate::AcceptedAt(time)), Some(times)) => {
+                    ensure!(
+                        times.contains(&time) || is_executed_at(times),
+                        "its date does not match AccptncDtTm; correct that, or state the position"
+                    );
+                    true
+                }
+                (Some(PaymentDate::AcceptedAt(time)), None) => times.contains(&time),
+                (own, _) => own == Some(PaymentDate::Day(*date)),
+            };
+            if has_own_date || is_executed_at(times) {
+                return Ok(());
             }
-            Self::MessageId(id) => ensure!(
-                origin.message_id.as_ref().is_none_or(|own| own == id),
-                "its MsgId does not match OrgnlMsgId; state its date or its position"
-            ),
+            ensure!(
+                origin.settlement_date == Some(*date),
+                "its date does not match {date}; correct that, or state the position"
+            );
         }
+        ensure!(
+            self.message_id
+                .as_ref()
+                .zip(origin.message_id.as_ref())
+                .is_none_or(|(own, other)| own == other),
+            "its MsgId does not match OrgnlMsgId; state its date or its position"
+        );
         Ok(())
     }
 
     /// Returns whether a payment that precedes the block of `ledger_time` can match.
     pub fn may_precede(&self, ledger_time: Micros) -> bool {
-        !matches!(self, Self::Date(_, times) if ledger_time + MAX_DATE_LEAD < times.start)
+        let days = self.date.iter().map(|(_, times)| times).chain(&self.acceptance_times);
+        days.map(|times| times.start).min().is_none_or(|start| start <= ledger_time + MAX_DATE_LEAD)
     }
 }

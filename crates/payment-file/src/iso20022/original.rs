@@ -101,10 +101,15 @@ impl Original {
         Ok(original)
     }
 
-    /// Makes its date, or else `message_id`, part of the comparison, unless it has a unique name.
-    pub(super) fn set_origin(&mut self, message_id: &str, time_zone: &TimeZone) {
+    /// Makes its date, `accepted_at` and `message_id` part of the comparison, unless it has a unique name.
+    pub(super) fn set_origin(
+        &mut self,
+        accepted_at: Option<Micros>,
+        message_id: &str,
+        time_zone: &TimeZone,
+    ) {
         if self.has_reusable_name() {
-            self.origin = StatedOrigin::new(self.date, message_id, time_zone);
+            self.origin = StatedOrigin::new(self.date, accepted_at, message_id, time_zone);
         }
     }
 
@@ -180,6 +185,7 @@ impl Original {
             && (self.payee_bank.is_some()
                 || self.amounts != [None; 2]
                 || self.has_stated_date()
+                || self.needs_message()
                 || may_be_return)
     }
 
@@ -205,9 +211,16 @@ impl Original {
         self.agents != [None, None]
     }
 
+    /// Returns whether only the message of a payment tells it from another day's with its `TxId`.
+    pub fn needs_message(&self) -> bool {
+        self.has_reusable_name()
+            && !self.has_stated_date()
+            && (self.origin.is_some() || self.ids[..2] != [None, None])
+    }
+
     /// Returns whether its date is compared.
     pub fn has_stated_date(&self) -> bool {
-        matches!(self.origin, Some(StatedOrigin::Date(..)))
+        self.origin.as_ref().is_some_and(StatedOrigin::has_date)
     }
 
     /// Returns this original without the banks of the agents that the message of `receipt` has too.
@@ -313,7 +326,7 @@ impl Original {
     pub fn needs_remittance(&self, operation: &Operation) -> bool {
         let reference = operation.get_reference().map_or("", Reference::as_str);
         self.ids[..2] != [None, None]
-            || matches!(self.origin, Some(StatedOrigin::MessageId(_)))
+            || self.needs_message()
             || self.check_origin(&Origin::new(operation, None, None)).is_err()
             || self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference))
     }

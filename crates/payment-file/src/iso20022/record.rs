@@ -16,6 +16,9 @@ pub const MAX_ELEMENT_BYTES: usize = 1024 * 1024;
 /// The ancestors of a checked element that the schemas let repeat.
 const REPEATABLE_NAMES: [&str; 1] = ["RtrRsnInf"];
 
+/// For each element inside supplementary data, its sorted attributes but `Ccy`. No field has them.
+pub type Attributes = Vec<Vec<String>>;
+
 /// A leaf element, or the `Ccy` attribute that precedes one.
 pub struct Field<'a> {
     /// Relative to the record.
@@ -47,8 +50,7 @@ pub struct Record {
     pub(super) xml: String,
     /// Where each child starts in `xml`.
     pub(super) child_offsets: Vec<usize>,
-    /// For each element inside supplementary data, its sorted attributes but `Ccy`. No field has them.
-    pub(super) attributes: Vec<Vec<String>>,
+    pub(super) attributes: Attributes,
 }
 
 impl Record {
@@ -62,6 +64,11 @@ impl Record {
             child_offsets: Vec::with_capacity(16),
             ..Self::default()
         }
+    }
+
+    /// Returns `None` unless an element has one.
+    pub(super) fn find_attributes(&self) -> Option<Box<Attributes>> {
+        self.attributes.iter().any(|own| !own.is_empty()).then(|| self.attributes.clone().into())
     }
 
     pub fn get_xml(&self) -> &str {

@@ -19,7 +19,7 @@ use super::derivation::separate_equal_returns;
 use super::fault::{Fault, UNKNOWN_AGENT, WithCode};
 use super::feed_scan::scan_feed;
 use super::group_header::{Transaction, read_transactions};
-use super::record::Record;
+use super::record::{Attributes, Record};
 use super::references::find_original_reference;
 use super::terms::convert_return_terms;
 use super::xml_reader::MessageReader;
@@ -54,6 +54,7 @@ pub struct ReturnInstruction {
     rejection_date: Option<PaymentDate>,
     remittance: String,
     document: Option<Box<str>>,
+    attributes: Option<Box<Attributes>>,
     end_to_end_id: String,
 }
 
@@ -94,6 +95,7 @@ impl ReturnInstruction {
         let mut original = Original::parse_record(record, "OrgnlClrSysRef", currency)?;
         (original.payer_bank, original.payee_bank) = (Some(payer_bank), Some(payee_bank));
         original.set_origin(
+            None,
             record.get_id("OrgnlGrpInf/OrgnlMsgId").unwrap_or_default(),
             &rules.time_zone,
         );
@@ -113,6 +115,7 @@ impl ReturnInstruction {
             rejection_date: convert_return_terms(terms, &rules.time_zone).date,
             remittance: format_remittance(kind, record),
             document: transaction.create_document(),
+            attributes: transaction.find_attributes(),
             end_to_end_id: record.get_id("OrgnlEndToEndId")?.into(),
         })
     }
@@ -141,7 +144,8 @@ impl ReturnInstruction {
     /// Returns the row that records this return as rejected.
     pub fn create_unpayable_row(&self) -> Row {
         let terms = PaymentTerms { date: self.rejection_date, ..self.terms };
-        Row::create_unpayable(self.payee_bank, self.order.reference.clone(), terms)
+        let row = Row::create_unpayable(self.payee_bank, self.order.reference.clone(), terms);
+        Row { attributes: self.attributes.clone(), ..row }
     }
 
     /// Creates the rejection for a `fault` that another delivery of this return may not have.
@@ -189,6 +193,7 @@ impl ReturnInstruction {
             terms: self.terms,
             credit_return: Some(credit_return.into()),
             document: self.document.clone(),
+            attributes: self.attributes.clone(),
             derivation: (self.derivation_input.as_ref()).map(|input| {
                 input
                     .create_derivation(from, to.bank, &self.original, Some((operation, position)))

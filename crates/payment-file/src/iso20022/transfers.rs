@@ -113,6 +113,7 @@ pub fn create_row(transaction: &Transaction, account_map: &AccountMap) -> Result
         terms,
         credit_return: None,
         document: transaction.create_document(),
+        attributes: transaction.find_attributes(),
         derivation: None,
     })
 }

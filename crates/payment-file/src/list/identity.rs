@@ -168,6 +168,7 @@ impl IdentityBuilder {
             terms,
             credit_return: None,
             document: None,
+            attributes: None,
             derivation: None,
         }
     }
@@ -203,6 +204,7 @@ impl IdentityBuilder {
             terms,
             credit_return: None,
             document: None,
+            attributes: None,
             derivation: None,
         })
     }

@@ -15,6 +15,7 @@ pub(crate) use self::identity::{
     CsvIdentity, IdentityBuilder, ListId, hide_reference, is_generated_reference, normalize_text,
 };
 use crate::amount::DeclaredCurrency;
+use crate::iso20022::Attributes;
 use crate::iso20022::fault::Fault;
 use crate::payment::Derivation;
 
@@ -38,6 +39,8 @@ pub struct Row {
     pub credit_return: Option<Box<CreditReturn>>,
     /// The whole transaction of a message, which is sent instead of the payment's remittance.
     pub document: Option<Box<str>>,
+    /// Those of the supplementary data in `document`, without that of its whole message, if it has any.
+    pub attributes: Option<Box<Attributes>>,
     /// Present for a return without `RtrId`, which may be sent under another reference.
     pub derivation: Option<Box<Derivation>>,
 }
@@ -59,6 +62,7 @@ impl Row {
             terms,
             credit_return: None,
             document: None,
+            attributes: None,
             derivation: None,
         }
     }

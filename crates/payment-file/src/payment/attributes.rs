@@ -8,17 +8,8 @@ use super::{Ledger, RowResult};
 use crate::iso20022::Document;
 use crate::list::Row;
 
-/// Returns the document of `row`, if that has such attributes and an earlier copy has settled.
-fn parse_repeat(row: &Row, result: &RowResult) -> Option<Document> {
-    let text = row
-        .document
-        .as_deref()
-        .filter(|text| result.is_from_earlier_run && text.contains("<SplmtryData>"))?;
-    Document::parse_remittance(text).ok().filter(Document::has_attributes)
-}
-
 pub(super) fn needs_comparison(row: &Row, result: &RowResult) -> bool {
-    parse_repeat(row, result).is_some()
+    row.attributes.is_some() && result.is_from_earlier_run
 }
 
 /// Returns `result`, unless the copy that has settled has other attributes than `row`, or cannot be read.
@@ -27,7 +18,9 @@ pub(super) async fn compare_attributes(
     row: &Row,
     result: RowResult,
 ) -> Result<RowResult, ClientError> {
-    let Some((document, position)) = parse_repeat(row, &result).zip(result.position) else {
+    let Some((attributes, position)) =
+        row.attributes.as_ref().zip(result.position).filter(|_| needs_comparison(row, &result))
+    else {
         return Ok(result);
     };
     let Some(remittance) =
@@ -37,6 +30,6 @@ pub(super) async fn compare_attributes(
     };
     // Before encryption was required, a payee got no supplementary data.
     let first = remittance.get_text().and_then(|text| Document::parse_remittance(text).ok());
-    let is_repeat = first.is_none_or(|first| first.has_attributes_of(&document));
+    let is_repeat = first.is_none_or(|first| first.has_attributes(attributes));
     Ok(if is_repeat { result } else { RowResult::from_rejection(Rejection::ReferenceConflict) })
 }

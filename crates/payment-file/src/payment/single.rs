@@ -69,7 +69,8 @@ async fn find_reference_result(
     let is_unpaid = matches!(status, PaymentStatus::Unused | PaymentStatus::Rejected { .. });
     let result = match fetch_first_entry(ledger, status).await? {
         Some(first) if has_row_content(ledger, &first.0, row) => {
-            let result = wait_for_result(ledger, first).await;
+            let result =
+                compare_attributes(ledger, row, wait_for_result(ledger, first).await).await?;
             if result.status != RowStatus::Rejected {
                 return Ok(Some(result));
             }

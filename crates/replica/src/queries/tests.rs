@@ -154,6 +154,18 @@ fn search_that_meets_a_gap_is_refused() {
 }
 
 #[test]
+fn search_for_a_credit_passes_over_excluded_blocks() {
+    for (gap, expected) in [(22..31, Ok(7)), (4..10, Err(Refusal::NotAuthorized))] {
+        let history = SlowHistory { gap: (gap.clone(), Micros::MAX), ..create_repeated_payment() };
+        let credit = history.run_search(1, |search, progress| {
+            search.exclude_heights([gap.start..=gap.end - 1].into());
+            search.find_credit(BankId(0), &"PAID".parse().unwrap(), progress)
+        });
+        assert_eq!(credit.map(|position| position.height), expected);
+    }
+}
+
+#[test]
 fn pages_from_a_slow_archive_are_short_and_omit_no_row() {
     let history = SlowHistory::new(900, |height| create_transfer_entry(0, 1, height));
     let (chain, bank) = (&history.chain, BankId(1));

@@ -356,14 +356,18 @@ impl TerminalService {
                 inputs.require_current_state()?;
                 let (reference, certified_height) = (reference.clone(), inputs.certified_height);
                 let progress = Box::default();
+                let unavailable_heights = context.unavailable_heights.clone();
                 match query.kind.find_later_credit() {
                     Some(later) if later.height > certified_height => Err(Refusal::Undecided),
-                    Some(later) => Ok(ReadKind::EarlierCredit { access, later }),
+                    Some(later) => {
+                        Ok(ReadKind::EarlierCredit { access, later, unavailable_heights })
+                    }
                     None => Ok(ReadKind::Credit {
                         access,
                         payer_bank,
                         reference,
                         certified_height,
+                        unavailable_heights,
                         progress,
                     }),
                 }

@@ -34,6 +34,11 @@ impl BlockScan {
         Self { key, is_latest_first, earlier_heights, heights, found_heights: VecDeque::new() }
     }
 
+    /// Continues the current range after `last_height`.
+    pub fn skip_heights(&mut self, last_height: Height) {
+        self.heights.start = self.heights.start.max(last_height + 1);
+    }
+
     /// Makes at most one search in the index. It omits what was pruned during the scan.
     pub fn run_step(
         &mut self,

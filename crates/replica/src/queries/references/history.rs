@@ -3,8 +3,9 @@
 use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
+use rangemap::RangeInclusiveSet;
 use wulan_ledger::RecordStatus;
-use wulan_storage::history::{HistoryReader, IndexKey};
+use wulan_storage::history::{HistoryReader, IndexKey, ReadError};
 use wulan_types::{
     Access, BankId, Block, DAY, Entry, EntryPosition, Height, MILLISECOND, Micros, Operation,
     Outcome, PaymentDate, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal,
@@ -113,6 +114,7 @@ pub(crate) struct HistorySearch<'a> {
     /// The rows of one file are mostly in the same block.
     latest_block: Option<Arc<Block>>,
     has_run_step: bool,
+    excluded_heights: RangeInclusiveSet<Height>,
 }
 
 impl<'a> HistorySearch<'a> {
@@ -133,7 +135,14 @@ impl<'a> HistorySearch<'a> {
             oldest_height,
             latest_block,
             has_run_step: false,
+            excluded_heights: RangeInclusiveSet::new(),
         })
+    }
+
+    /// Makes the search pass over the lost blocks at `excluded_heights`, like over pruned ones.
+    pub fn exclude_heights(&mut self, excluded_heights: RangeInclusiveSet<Height>) -> &mut Self {
+        self.excluded_heights = excluded_heights;
+        self
     }
 
     /// Completes what the records say of `subject`.
@@ -192,7 +201,14 @@ impl<'a> HistorySearch<'a> {
             {
                 return Err(ReadFailure::Paused);
             }
-            match scan.run_step(self.history, self.oldest_height).map_err(get_refusal)? {
+            let step = scan.run_step(self.history, self.oldest_height);
+            if let Err(ReadError::Missing { height }) = step
+                && let Some(heights) = self.excluded_heights.get(&height)
+            {
+                scan.skip_heights(*heights.end());
+                continue;
+            }
+            match step.map_err(get_refusal)? {
                 ScanStep::Block(height) => return Ok(Some(height)),
                 ScanStep::Searched => {}
                 ScanStep::End => return Ok(None),

@@ -1,0 +1,31 @@
+"""The repeat of a large pacs.004 leaves its searches to the returns that are not paid yet."""
+
+from hub import Hub, read_final_statuses, run_hub_cluster
+from iso_messages import format_pacs_008
+from local_cluster import run_cluster, wait_until
+from lying_replica import CREDIT, LyingReplica
+from test_originals import format_ids, format_return, format_returns
+
+NUMBERS = range(1, 41)
+
+
+def test_a_settled_return_needs_no_search_for_its_credit(tmp_path):
+    with run_hub_cluster(tmp_path, 60) as network:
+        cluster_id = bytes.fromhex(network.cluster.id)
+    liar = LyingReplica(tmp_path / "bank-1", cluster_id, seed=0)
+    with liar.serve_terminals(), run_cluster(tmp_path, has_gateways=True) as network:
+        payer, payee = map(Hub, network.gateway_urls[:2])
+        expected = ["ACSC"] * len(NUMBERS)
+        payments = format_pacs_008(*[(number, "5") for number in NUMBERS])
+        assert read_final_statuses(payer, payments) == expected
+        returns = [format_return(format_ids(number=own), return_id=f"R{own}") for own in NUMBERS]
+        assert read_final_statuses(payee, format_returns(*returns)) == expected
+        assert liar.lie_counts[CREDIT]
+
+        def is_repeated_without_search():
+            # Replicas that lag behind a return still cause one.
+            count = liar.lie_counts[CREDIT]
+            assert read_final_statuses(payee, format_returns(*returns)) == expected
+            return liar.lie_counts[CREDIT] == count
+
+        wait_until(is_repeated_without_search)
