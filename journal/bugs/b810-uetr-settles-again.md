@@ -49,7 +49,7 @@ A repeat with a later date takes one more request.
 
 - Before the activation, nothing is retained.
 - Above the standard table's rate, records last less than the lifetime: 4.6 hours at 60,000 a second. After that, a repeat still pays if it is an instant payment, is no ISO 20022 transaction,
-  is dated two or more days after the first payment, or comes from a terminal of 0.5.0. So does one whose first payment is pruned.
+  is dated two or more days after the first payment, or comes from a terminal of 0.5.0. So does one whose first payment is pruned or lost.
 - No fix without memory exists for an instant repeat: it differs from 60,000 new payments a second only by a reference among 41,000,000,000, so each payment needs a filter of them all or a search.
 
 ## Tests

@@ -344,7 +344,10 @@ impl TerminalService {
             QueryKind::PaymentStatuses { ref subjects } => {
                 inputs.require_current_state()?;
                 let (ledger, height) = (inputs.ledger, inputs.certified_height);
-                return StatusQuery::create_plan(ledger, height, unix_time, access, subjects);
+                let excluded = context.unavailable_heights.clone();
+                return StatusQuery::create_plan(
+                    ledger, height, unix_time, access, subjects, excluded,
+                );
             }
             QueryKind::PaymentReceipt { position } if position.height > inputs.certified_height => {
                 Err(Refusal::Undecided)

@@ -3,6 +3,7 @@
 mod block_scan;
 mod history;
 
+use rangemap::RangeInclusiveSet;
 use wulan_ledger::{Ledger, RecordStatus, ReferenceExtents, ReferenceReads, StatusLookup};
 use wulan_storage::Store;
 use wulan_types::{
@@ -23,6 +24,8 @@ pub(crate) struct StatusQuery {
     height: Height,
     access: Access,
     lookups: Vec<StatusLookup>,
+    /// The lost blocks that a quorum has excluded.
+    excluded_heights: RangeInclusiveSet<Height>,
     /// What the records say of each lookup, once they are read.
     records: Vec<RecordStatus>,
     /// Those of the first lookups.
@@ -39,6 +42,7 @@ impl StatusQuery {
         unix_time: Micros,
         access: Access,
         subjects: &[StatusSubject],
+        excluded_heights: RangeInclusiveSet<Height>,
     ) -> Result<Plan, Refusal> {
         if !(1..=MAX_STATUS_SUBJECTS).contains(&subjects.len()) {
             return Err(Refusal::Malformed);
@@ -48,7 +52,16 @@ impl StatusQuery {
             .map(|subject| ledger.look_up_status(access, subject.clone(), unix_time));
         let lookups = lookups.collect::<Option<_>>().ok_or(Refusal::NotAuthorized)?;
         let (records, statuses, search_count, progress) = Default::default();
-        let query = Self { height, access, lookups, records, statuses, search_count, progress };
+        let query = Self {
+            height,
+            access,
+            lookups,
+            excluded_heights,
+            records,
+            statuses,
+            search_count,
+            progress,
+        };
         let mut statuses = Vec::new();
         for lookup in &query.lookups {
             let status = match lookup.find_status(&ReferenceExtents::default()) {
@@ -123,8 +136,15 @@ impl StatusQuery {
                             StatusSubject::Payment { transfer, .. },
                             RecordStatus::Known(PaymentStatus::Unused),
                             Some(times),
-                        ) => search.find_dropped_record(&transfer.reference, times, progress)?,
-                        _ => search.find_status(&lookup.subject, record.clone(), progress)?,
+                        ) => search
+                            .exclude_heights(self.excluded_heights.clone())
+                            .find_dropped_record(&transfer.reference, times, progress)?,
+                        // These statuses can be final, so they pass over no lost block.
+                        _ => search.exclude_heights(RangeInclusiveSet::new()).find_status(
+                            &lookup.subject,
+                            record.clone(),
+                            progress,
+                        )?,
                     };
                     self.search_count += 1;
                     status
