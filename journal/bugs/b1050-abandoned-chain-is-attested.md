@@ -12,7 +12,8 @@ An archive that was stopped until pruning had passed its end shares no height wi
 
 **Cost.** Each inspection reads two more footers and tables, and above a gap two blocks.
 
-**What cannot be fixed.** If no such peak ends among the abandoned blocks, the archive and the data directory hold exactly what they would if the archive were correct and only stopped. The archive then serves those blocks until a peer
+**What remains.** The ledger's state also names the last height of each day, so a close in that range could show the difference. That is not used.
+Without such evidence, and if no peak ends among the abandoned blocks, no fix is possible: the archive and the data directory could be those of a correct archive that was only stopped. The archive then serves those blocks until a peer
 supplies the next segment, which its first repair asks for. Withholding them would hide the blocks below every real gap, and those of every stopped archive from `find-payment`.
 
 **Tests.** `forks::*` in the archive's tests. `stopped_archive_supplies_no_abandoned_block_below_a_gap` is expected to fail.

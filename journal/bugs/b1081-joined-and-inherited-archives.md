@@ -9,9 +9,9 @@
 **Cause.** The fixes of B1011 and B1050 recorded one diverged height, and withdrew the whole archive.
 
 **Fix.** A difference now disputes only the heights from the last matching peak of the later block up to that difference. A certificate proves nothing there, so they fall under the rule for retired keys: a later block proves a segment,
-or refutes it, and the repair replaces it from the data directory or from peers. The replaced files stay in `damaged/`. Until then a disputed segment reads as a gap, for the replica, for peers and for the offline commands.
+or refutes it, and the repair replaces it from the data directory or from peers. The replaced files stay in `damaged/`. Until then a disputed segment reads as a gap for peers and the offline commands. The replica answers `busy`, since the block may be real, unless `start_height` is above it.
 
-**Rejected.** Refusing its reads as `busy`: a peer would drop the whole archive from its pass. Accepting what f + 1 archives have: all of them may have the abandoned blocks.
+**Rejected.** Failing a peer's reads too: it would drop the whole archive from its pass. Accepting what f + 1 archives have: all of them may have the abandoned blocks.
 
 **Cost.** If no member has the ledger's blocks, the fault margin falls and pruning waits until a quorum excludes them. That is true, since 0.5.0 pruned them without a copy. The inventory has two new fields, which 0.5.0 ignores.
 

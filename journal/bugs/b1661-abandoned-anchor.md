@@ -10,7 +10,7 @@
 
 **Cost and limits.** Until then a restore takes no block above the data directory's. Afterwards, a restore could still fetch later abandoned blocks from a peer that has not noticed the difference; the next comparison disputes them.
 
-**Still open.** The replica attests the first new segment when it closes, and the archive withdraws that only once it is sealed and compared. With a retention of 3 s, 1 of 7 runs pruned it in between, which lost the ledger's block 80 and withheld its segment.
-A fix needs an attestation that names the segment's id.
+**The first new segment.** With a retention of 3 s, 1 of 7 runs still lost a block: the replica had attested the abandoned heights in advance, and the ledger pruned its first new segment before the comparison.
+The archive now also lists the heights above the compared segments as pending, and the replica attests none of those. A replica that is behind its archive therefore attests only as it seals. One of 0.5.0 ignores this.
 
-**Tests.** `abandoned_blocks_above_the_inventory_prove_nothing`. `abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed` is expected to fail.
+**Tests.** `abandoned_blocks_above_the_inventory_prove_nothing` and `abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed`.

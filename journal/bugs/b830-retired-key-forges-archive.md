@@ -28,5 +28,6 @@ A correct member's archive then has the header. It is false only if 0.5.0 had de
 
 **Cost and limits.** One block from each peer for each such segment. A liar with retired keys can prevent the copy by another header, as it could not be told from the one correct archive beside a liar and a deceived one.
 
-**What cannot be fixed.** At most f archives may all be faulty and hold the retired keys, so a segment that only they have cannot be told from a forgery.
+**What remains.** A signer that still has its key vouches for the header too, and the archive does not count it, unlike the fill and the client.
+If all signers have retired, no fix is possible: at most f archives may all be faulty and hold those keys, so a segment that only they have cannot be told from a forgery.
 `restore_copies_a_real_segment_below_a_gap_and_a_key_change_from_one_archive` is expected to fail.

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Heights;
+use crate::{HeightSet, Heights};
 
 /// Each list of heights ascends, and has maximal runs.
 #[derive(
@@ -16,7 +16,8 @@ pub struct ArchiveStatus {
     pub error: Option<String>,
     /// Blocks that were read back and verified, with the own share. The replica attests these.
     pub archived_heights: Vec<Heights>,
-    /// Blocks of sealed segments that wait for their upload.
+    /// Blocks of sealed segments that wait for their upload. The process also lists the archived ones
+    /// above the data directory's segments, which may belong to an abandoned chain.
     pub pending_heights: Vec<Heights>,
     /// Blocks that are absent or damaged, and that no source has supplied yet.
     pub missing_heights: Vec<Heights>,
@@ -41,7 +42,29 @@ pub struct CheckResult {
     pub error: Option<String>,
 }
 
+fn subtract_runs(runs: &[Heights], removed: &[Heights]) -> Vec<Heights> {
+    let mut heights = HeightSet::from_iter(runs.iter().filter(|run| !run.is_empty()).cloned());
+    removed.iter().filter(|run| !run.is_empty()).for_each(|run| heights.remove(run.clone()));
+    heights.into_iter().collect()
+}
+
 impl ArchiveStatus {
+    /// Counts only the heights that the replica may attest as archived.
+    pub fn limit_to_ledger(self) -> Self {
+        Self {
+            archived_heights: subtract_runs(&self.archived_heights, &self.pending_heights),
+            ..self
+        }
+    }
+
+    /// Counts no archived height as pending, as after a restore beside a stopped replica.
+    pub fn ignore_ledger(self) -> Self {
+        Self {
+            pending_heights: subtract_runs(&self.pending_heights, &self.archived_heights),
+            ..self
+        }
+    }
+
     /// Counts the heights that are missing, or that lack a share or a remittance.
     pub fn count_incomplete_heights(&self) -> u64 {
         [&self.missing_heights, &self.heights_without_share, &self.heights_without_remittances]

@@ -36,9 +36,18 @@ impl Archiver {
         self.store.hide_heights(visible_heights.gaps(&(1..=Height::MAX)).collect())
     }
 
+    /// The replica may attest the heights up to the last sealed one only after this.
+    pub(super) fn compare_with_ledger(&self, local: &LocalHistory) {
+        self.compare_latest_header(local);
+        let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
+        let compared_height = &mut self.state.lock().compared_height;
+        *compared_height =
+            (*compared_height).max(sealed_height).max(local.watermark.saturating_sub(1));
+    }
+
     /// Compares the highest header that both have, which covers all earlier ones. Without one, only
     /// the peaks of the first retained block can show a difference.
-    pub(super) fn compare_with_ledger(&self, local: &LocalHistory) {
+    fn compare_latest_header(&self, local: &LocalHistory) {
         let state = self.state.lock();
         let archived = &state.inventory.select_heights(|_| true) & &state.inventory.proven_heights;
         drop(state);

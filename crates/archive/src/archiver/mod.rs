@@ -137,6 +137,7 @@ impl Archiver {
         state.record_local_history(&member.open_history().unwrap_or_default());
         for run in member.get_imported_archive().iter().flat_map(|archive| archive.heights.iter()) {
             state.last_height = state.last_height.max(*run.end());
+            state.compared_height = *run.end();
             state.attempted_heights.insert(run.clone());
         }
         let key_history = member.read_key_history()?;
@@ -293,10 +294,14 @@ impl Archiver {
 }
 
 impl Service for Archiver {
-    fn get_store(&self) -> io::Result<ArchiveStore> {
+    fn get_store(&self, is_for_peer: bool) -> io::Result<ArchiveStore> {
         let state = self.state.lock();
+        // A failed read would drop this archive from a peer's pass. The replica needs that failure,
+        // since a disputed block may be real, unless the operator has given it up.
+        let last_height = if is_for_peer { MAX_HEIGHT } else { state.start_height - 1 };
+        let hidden = &state.inventory.list_unresolved_heights() & &create_set(1..=last_height);
         (state.is_available())
-            .then(|| self.store.hide_heights(state.inventory.list_unresolved_heights()))
+            .then(|| self.store.hide_heights(hidden))
             .ok_or(io::Error::other("the archive is unavailable"))
     }
 

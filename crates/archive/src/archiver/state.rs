@@ -50,6 +50,8 @@ pub(super) struct State {
     pub unrefuted_heights: HeightSet,
     /// The block with the latest key change. Only current keys can certify a later one.
     pub last_change_height: Height,
+    /// The end of the data directory's segments at the latest comparison, or of an imported archive.
+    pub compared_height: Height,
     /// A proof is void if this count has changed since it began.
     pub dispute_count: u64,
     /// Counts the inventories that this process has read, and not written.
@@ -284,6 +286,7 @@ impl State {
         let uncompared = create_set(1..=inventory.get_uncompared_height());
         let unconfirmed = &(&self.list_unlisted_heights() | &self.list_unproven_heights())
             | &(&inventory.select_heights(|_| true) & &uncompared);
+        let ahead = &verified & &create_set(self.compared_height + 1..=Height::MAX);
         let describe_dispute = |run: &Heights| {
             let (first_height, last_height) = (run.start(), run.end());
             format!(
@@ -302,7 +305,7 @@ impl State {
                 true => list_runs(subtract_heights(verified, &unconfirmed)),
                 false => Vec::new(),
             },
-            pending_heights: list_runs(&to_upload | &unconfirmed),
+            pending_heights: list_runs(&(&to_upload | &unconfirmed) | &ahead),
             missing_heights: list_runs(subtract_heights(absent, &to_upload)),
             heights_without_share: list_level(Completeness::Blocks),
             heights_without_remittances: list_level(Completeness::Share),

@@ -23,8 +23,8 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 /// What the server needs from the archiver.
 pub(crate) trait Service: Send + Sync {
-    /// Returns a view without the disputed segments. Fails while the location is unavailable.
-    fn get_store(&self) -> io::Result<ArchiveStore>;
+    /// Returns a view that may omit disputed segments. Fails while the location is unavailable.
+    fn get_store(&self, is_for_peer: bool) -> io::Result<ArchiveStore>;
     /// Reads the location's identity, and fails unless it is the member's.
     fn confirm_identity(&self) -> io::Result<()>;
     /// Fails if `heights`, which a listing lacks, may be archived.
@@ -136,7 +136,7 @@ impl Server {
         let turn =
             peer.map(|peer| self.shares.reserve_turn(peer, length, Instant::now())).transpose()?;
         turn.iter().for_each(|turn| std::thread::sleep(turn.delay));
-        let store = &service.get_store()?;
+        let store = &service.get_store(peer.is_some())?;
         if let Some(heights) = heights.filter(|heights| !heights.is_empty()) {
             service.confirm_chain(heights)?;
             // The own replica signs what it reads, whereas a peer verifies it.

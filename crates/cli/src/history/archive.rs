@@ -75,6 +75,7 @@ fn fetch_settled_status(archive: &LocalArchive) -> Result<ArchiveStatus> {
     let started_at = Instant::now();
     loop {
         let status = archive.fetch_status().context("`wulan archive` is not running")?;
+        let status = status.ignore_ledger();
         let has_only_pending_gaps =
             describe_gaps(&status).is_some() && status.count_incomplete_heights() == 0;
         if !has_only_pending_gaps || started_at.elapsed() >= UPLOAD_TIMEOUT {
@@ -94,6 +95,7 @@ fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -
         std::thread::sleep(POLL_INTERVAL);
         let status =
             archive.fetch_status().context("repeat the command to continue the restore")?;
+        let status = status.ignore_ledger();
         if let Some(check) = status.last_check.clone().filter(|check| check.number >= number) {
             break (status, check);
         }

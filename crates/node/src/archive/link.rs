@@ -65,7 +65,8 @@ impl ArchiveLink {
         };
         loop {
             let fetch_status = || self.archive.fetch_status().unwrap_or_else(describe_failure);
-            let status = self.archive.is_installed().then(fetch_status);
+            let status =
+                self.archive.is_installed().then(fetch_status).map(ArchiveStatus::limit_to_ledger);
             *self.status.lock() = status;
             std::thread::sleep(POLL_INTERVAL);
         }

@@ -88,13 +88,13 @@ fn joined_archive_serves_the_blocks_above_the_abandoned_ones_and_those_that_a_pe
         assert!(status.is_available && status.error.unwrap().contains("blocks 4 to 6"));
         assert_eq!(status.archived_heights, [1..=3, 7..=9]);
         assert_eq!(status.missing_heights, [4..=6]);
-        let store = archive.archiver.get_store().unwrap();
+        let store = archive.archiver.get_store(true).unwrap();
         assert_eq!(list_supplied_heights(store, &chains[1]), [1, 2, 3, 7, 8, 9]);
         archive.restart_process();
     }
     let reader = archive.start_process();
     assert!(reader.read_block(3).is_ok() && reader.read_block(7).is_ok());
-    assert!(reader.read_block(5).is_err());
+    assert!(matches!(reader.read_block(5), Err(ReadError::Unavailable { .. })));
     assert!(archive.get_path(4..=6, SegmentFile::Blocks).exists());
 }
 
@@ -174,7 +174,7 @@ fn abandoned_blocks_above_the_inventory_prove_nothing() {
             archive.restart_process();
             for depth in [CheckDepth::Names, CheckDepth::Contents] {
                 assert_eq!(archive.run_check(depth).archived_heights, [1..=last_height]);
-                let store = archive.archiver.get_store().unwrap();
+                let store = archive.archiver.get_store(true).unwrap();
                 assert!(list_supplied_heights(store, continued).into_iter().eq(1..=last_height));
             }
             // The peer has noticed it too before the ledger passes the own last segment.
@@ -266,13 +266,14 @@ fn joined_archive_serves_the_real_blocks_that_no_peak_proves() {
     assert_eq!(heights, [1..=3, 7..=9], "the real blocks below the fork are missing");
 }
 
-/// B1661. The replica attests a segment when it closes, which precedes the comparison.
 #[test]
-#[should_panic(expected = "an abandoned block is attested")]
 fn abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed() {
     let [abandoned, continued] = &create_chains(5);
-    let archive = abandoned.create_full_archive(PAYEE);
+    let mut archive = abandoned.create_full_archive(PAYEE);
+    archive.archiver.watch_location().unwrap();
     archive.seal_blocks(continued, 3);
-    archive.archiver.upload_segments().unwrap();
-    assert_eq!(archive.get_status().archived_heights, [1..=3], "an abandoned block is attested");
+    archive.restart_process();
+    let status = archive.run_check(CheckDepth::Names);
+    assert_eq!(status.clone().ignore_ledger().pending_heights, []);
+    assert_eq!(status.limit_to_ledger().archived_heights, [1..=3]);
 }

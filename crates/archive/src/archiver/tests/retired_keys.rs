@@ -168,7 +168,7 @@ fn forged_segment_of_an_earlier_release_is_neither_served_nor_attested() {
     assert_eq!(archive.get_status().archived_heights, []);
     assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [7..=9]);
     let reader = archive.start_process();
-    assert_eq!(reader.read_block(5).err(), Some(ReadError::Pruned { watermark: 7 }));
+    assert!(matches!(reader.read_block(5), Err(ReadError::Unavailable { .. })));
     assert!(reader.read_block(7).is_ok());
 }
 
