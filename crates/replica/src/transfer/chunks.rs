@@ -8,7 +8,7 @@ use std::hash::BuildHasher;
 use std::sync::Arc;
 
 use wulan_ledger::REFERENCE_PAGE_BYTES;
-use wulan_types::{MAX_CHUNK_BYTES, Micros, ReplicaId, SECOND, SnapshotCertificate};
+use wulan_types::{MAX_CHUNK_BYTES, Micros, ReplicaId, ReplicaSet, SECOND, SnapshotCertificate};
 
 use super::requests::{choose_peer, send_request};
 use super::stored_chunks::StoredChunks;
@@ -44,6 +44,8 @@ pub(super) struct ChunkDownload {
     partial_chunks: BTreeMap<(u32, ReplicaId), PartialChunk>,
     /// Whether a job still stores the pages of the own duplicate table.
     is_storing_pages: bool,
+    /// The peers that have refused a piece for their quota.
+    limited_peers: ReplicaSet,
     pub received_bytes: usize,
 }
 
@@ -60,6 +62,7 @@ impl ChunkDownload {
             verifying: BTreeSet::new(),
             partial_chunks: BTreeMap::new(),
             is_storing_pages: true,
+            limited_peers: ReplicaSet::default(),
             received_bytes: 0,
         }
     }
@@ -185,6 +188,9 @@ impl ChunkDownload {
     fn request_piece(&self, context: &mut Context, index: u32, peer: ReplicaId) {
         let (height, max_bytes) =
             (self.certificate.manifest.height, context.fetches.get_request_bytes(KIND, peer));
+        // A peer reads the whole chunk for each piece, so small pieces waste its quota.
+        let is_limited = self.limited_peers.contains(peer) && max_bytes < REFERENCE_PAGE_BYTES / 4;
+        let max_bytes = if is_limited { 2 * max_bytes } else { max_bytes };
         let offset = self.partial_chunks[&(index, peer)].bytes.len();
         let request = TransferRequest::Chunk {
             height,
@@ -215,7 +221,10 @@ impl ChunkDownload {
                 self.partial_chunks
                     .retain(|&key, partial| key != (index, peer) || !partial.bytes.is_empty());
                 match response {
-                    TransferResponse::Busy => context.fetches.record_busy(context.now, KIND, peer),
+                    TransferResponse::Busy => {
+                        self.limited_peers.insert(peer);
+                        context.fetches.record_busy(context.now, KIND, peer)
+                    }
                     _ => context.fetches.record_result(context.now, KIND, peer, false),
                 }
                 return false;
