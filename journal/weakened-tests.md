@@ -201,6 +201,8 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | `a_hole_in_a_segment_…` needs the scrub or a read | A hole changes neither a file's name nor its length, so only reading finds it. In a small history the scrub [comes soon](bugs/b191-deleted-archive-files.md) |
 | `test_feed_uses_another_archive_…` allows 240 s instead of 60 s, and has four archives | No test may assert on the machine's speed, and pruning needs a quorum of archives |
 | `rejoined_member_is_overdue_…` is gone | So is its subject, the replicated flag of custody. The simulator's `check_rebuilds` requires every block and share up to the loss before such a member reports itself as healthy |
+| `owners_that_crash_during_a_send_…` repeats a `leaderless` run that had one view change in each of two overlapping epochs | Each epoch is its own instance. [K16](bugs/k16-wrong-majority-clocks.md)'s fix moved the crash into a handover, where the earlier bound is false. The bound on the gap covers both runs |
+| `recovery_time_does_not_depend_…` needs a view request for one of three start times | Survivors request none if no certified batch waits. They must then still repeat their status, and the bounds on the recovery hold for all three |
 | The property test of files has no results of releases before 0.5.0 | `migration` reads those only through a real cluster's client, which the test's model ledger is not. `test_old_payment_files.py` covers them on real processes |
 
 Four earlier rows are resolved. Each run of `overloaded_executors_…` must reach 90% again; its limit had been lowered after it failed with 2,494 a second, although 32 seeds showed no regression.

@@ -36,7 +36,11 @@ A first variant without that showed another status and no decisions on every new
 A model that tested this fix found that it backdated the first request to an idle new cluster by up to 30 s, past its deadline (B1701): the first block ignored its cut's timestamp.
 That bound now covers it, which `first_block_with_requests_is_at_most_a_second_behind_its_cut` shows.
 
+The same model found that the fix let a cluster of version 5 idle at time 0, where that bound does not apply, and that the timeline dated early events 1970 (B1703). Both are fixed.
+A lane that is closed before the first request stays closed until then (B1702); the cluster is idle meanwhile.
+
 It costs a snapshot before the first request or query, and `ledger_time` is 0 until then.
+An unused cluster has no hold, so most clocks and a terminal's that jump together are followed at once. `rebuild-statement` fails on it, and its first lookup can be `unknown`.
 The simulator's startup now includes a query, which shifts every run's timing.
 
 ## A confirmed jump

@@ -69,6 +69,13 @@ def list_switches(timeline):
     return [event for event in timeline["events"] if event["kind"] in ("switch", "gap")]
 
 
+def test_the_timeline_has_current_times_before_the_first_request(testnet):
+    wait_until(lambda: list_switches(testnet.fetch_json("timeline")))
+    timeline = testnet.fetch_json("timeline")
+    assert testnet.fetch_json("status")["ledger_time"] == 0
+    assert all(event["time"] > 0 for event in timeline["events"])
+
+
 def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page):
     testnet.send_signal(signal.SIGKILL, 2, 3)
     expect(page.get_by_role("status")).to_have_text(

@@ -6,7 +6,7 @@ use wulan_lab::scenario::{FaultKind, Rate};
 use wulan_lab::simulation::{
     DisruptionKind, NEVER, Plan, RunOutcome, Traffic, run_plan, run_scripted_plan,
 };
-use wulan_replica::PeerMessage;
+use wulan_replica::{PeerMessage, Problem};
 use wulan_types::{Micros, Policy, ProtocolKind, SECOND};
 
 use crate::support::{add_disruption, create_fault, create_partition, create_plan, run_scripted};
@@ -198,6 +198,34 @@ fn new_cluster_without_terminals_becomes_idle_and_stays_ready() {
     assert!(block_count < 40, "block_count: {block_count}");
     let latency_ms = outcome.summary.phases[1].p999_ms.unwrap();
     assert!(latency_ms < 1_500.0, "{latency_ms} ms");
+}
+
+#[test]
+fn first_request_is_not_back_dated_under_version_5_with_a_member_down() {
+    let mut plan = create_phased_plan(4, &[(110 * SECOND, 0.0), (SECOND, 50.0)]);
+    (plan.skips_startup, plan.parameters.rules_version) = (true, Some(5));
+    add_disruption(&mut plan, 0..NEVER, create_fault(FaultKind::Crash, &[3]));
+    let chain = run_scripted(&plan, |_| {}).chain;
+    let first_block = chain.iter().find(|block| block.header.ledger_time > 0).unwrap();
+    let first_entry = chain.iter().find_map(|block| block.entries.first()).unwrap();
+    let lag_us = first_entry.id.created_at.saturating_sub(first_block.header.ledger_time);
+    assert!(lag_us <= SECOND, "lag_us: {lag_us}");
+}
+
+/// Known issue: `journal/bugs/b1702-b1703-unused-cluster.md`.
+#[test]
+#[should_panic(expected = "the lane is still closed")]
+fn lane_reopens_before_the_first_request() {
+    let mut plan = create_phased_plan(4, &[(20 * SECOND, 0.0), (SECOND, 50.0)]);
+    plan.skips_startup = true;
+    add_disruption(&mut plan, SECOND..3 * SECOND, create_fault(FaultKind::Equivocate, &[3]));
+    let mut problem = None;
+    run_scripted_plan(&plan, |transit| {
+        if transit.time < 19 * SECOND {
+            problem = (transit.get_status)(3).and_then(|status| status.problem);
+        }
+    });
+    assert_ne!(problem, Some(Problem::LaneClosed), "the lane is still closed");
 }
 
 #[test]

@@ -26,7 +26,7 @@ fn saved_requests_survive_repeated_power_loss_of_all_replicas() {
 
 /// In the second run, requests keep the survivors from becoming idle, which would stop their timers.
 /// Checks an outage from `start` on, and returns whether the two survivors requested a view in it.
-/// They request none if their epoch's last slot has committed, and only its certificate is missing.
+/// They request none if no certified batch awaits a block, and then only repeat their status.
 fn check_long_outage(policy: Policy, start: Micros) -> bool {
     const END: Micros = 120 * SECOND;
     let mut plan = create_plan(4, policy, END);
@@ -36,11 +36,15 @@ fn check_long_outage(policy: Policy, start: Micros) -> bool {
 
     plan.scenario.phases[0].rate = Rate::Constant(2.0);
     let (mut requested_at, mut stalled_height, mut resumed_at) = (None, 0, None);
+    let mut status_at = 0;
     let outcome = run_scripted_plan(&plan, |transit| match &transit.message {
         PeerMessage::Consensus {
             message: Message::ViewRequest { .. } | Message::ChainStatus(_),
             ..
         } if transit.time < END => requested_at = Some(transit.time),
+        PeerMessage::Consensus { message: Message::Status(_), .. } if transit.time < END => {
+            status_at = transit.time
+        }
         PeerMessage::Progress(progress) if transit.time < END => {
             stalled_height = progress.certified_height
         }
@@ -51,7 +55,7 @@ fn check_long_outage(policy: Policy, start: Micros) -> bool {
     });
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     assert!(
-        requested_at.is_none_or(|time| time > END - 10 * SECOND),
+        requested_at.unwrap_or(status_at) > END - 10 * SECOND,
         "{policy} last requested a view at {requested_at:?}"
     );
     assert!(resumed_at.unwrap() < END + 2 * SECOND, "{policy} resumed at {resumed_at:?}");

@@ -109,7 +109,9 @@ impl Activity {
     }
 
     pub fn record_block(&self, block: &Block, certified_at: Micros) {
-        let header = &block.header;
+        // The blocks before a new cluster's first request have no ledger time.
+        let time = Some(block.header.ledger_time).filter(|&time| time > 0).unwrap_or(certified_at);
+        let header = &wulan_types::BlockHeader { ledger_time: time, ..block.header.clone() };
         self.counters.executed_requests.inc_by(header.entry_count.into());
         self.samples.lock().count_block(header, block.get_ordering_protocol(), certified_at);
         let mut events =
