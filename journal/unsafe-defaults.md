@@ -3,6 +3,15 @@
 A model that had not written the code listed 26 warnings of the manual of 0.5.0 that apply without any option. A warning is no fix, so a second model went through them.
 Each is fixed, is an open bug with its own entry, or has the argument why no default can remove it. The arguments rest on reading, not on runs.
 
+A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16 to D20 and D26. **These five are open**, because their arguments do not hold:
+
+| | Objection |
+|---|---|
+| D1, D23 | They show only that a fix is incompatible. The command could require a reference and a date, or the choice between a theft and a routine change. |
+| D22 | The directory later becomes the replica's home, so a separate one would keep those keys off that machine. |
+| D24 | An omitted regulator loses its right to read. Under `full`, members could report that as they report plaintext. |
+| D25 | `enrol` could require a range, or an explicit option for all accounts. |
+
 ## Wrong results and double payments
 
 | | Warning | Result |
