@@ -8,7 +8,7 @@
 so the small bank's queue looked slow, and counted as overloaded.
 
 **Fix.** A request counts one unit for each KiB or signature, and what exceeds a turn counts against the next ones. A bank is not refused in advance while an overloaded one gets over three times as much, for its weight.
-The tester's script then settled all 2,000.
+That model's script then settled all 2,000.
 
 **Cost.** Such a bank's requests can wait for the whole second before they are dropped.
 

@@ -20,4 +20,4 @@ That limit first applied behind a backlog too. Its burst was smaller than a turn
 **Tests.** `download_of_a_peer_that_takes_batches_outruns_a_backlog_of_batches` was the expected failure. `endless_download_takes_only_its_weight_from_the_other_links` bounds the cost.
 Both run the link code in virtual time. The run on real processes was not repeated.
 
-The same tester saw correct members accused of missing payloads after an overload, probably because the answers to spot checks starved. With the fix, that script passed 3 of 3 runs.
+The same model saw correct members accused of missing payloads after an overload, probably because the answers to spot checks starved. With the fix, that script passed 3 of 3 runs.

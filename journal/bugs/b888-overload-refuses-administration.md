@@ -14,7 +14,7 @@
 
 ## Other banks waited for up to 23 s
 
-The same tester saw that in one of three overloads, with `cluster_requests_per_s = 400`, and suspected the SDK. The simulator showed it with a burst of 5,000 requests: up to two thirds of another bank's were refused.
+The same model saw that in one of three overloads, with `cluster_requests_per_s = 400`, and suspected the SDK. The simulator showed it with a burst of 5,000 requests: up to two thirds of another bank's were refused.
 
 **Cause.** A lane's grant counts bytes, but its quota for forwards follows its request rate. With a low request rate, a grant held a minute of requests. A replica forwarded its whole entry queue, the targets declined it,
 and it then waited in the forwarder. That queue goes first, and has neither shares for banks nor a limit on its delay. One forward of 64 requests also occupied a lane for 0.6 s.
