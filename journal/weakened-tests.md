@@ -203,6 +203,7 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | `rejoined_member_is_overdue_…` is gone | So is its subject, the replicated flag of custody. The simulator's `check_rebuilds` requires every block and share up to the loss before such a member reports itself as healthy |
 | `owners_that_crash_during_a_send_…` repeats a `leaderless` run that had one view change in each of two overlapping epochs | Each epoch is its own instance. [K16](bugs/k16-wrong-majority-clocks.md)'s fix moved the crash into a handover, where the earlier bound is false. The bound on the gap covers both runs |
 | `recovery_time_does_not_depend_…` needs a view request for one of three start times | Survivors request none if no certified batch waits. They must then still repeat their status, and the bounds on the recovery hold for all three |
+| `test_a_timeout_is_not_taken_for_unpaid` runs only `fixed:zyzzyva`, and pauses again after an attempt that gets no statuses | Since [B922](bugs/b922-speculative-statuses.md), a speculative block prevents any status, and the test cannot choose the instant of its pause. Every assertion remains |
 | The property test of files has no results of releases before 0.5.0 | `migration` reads those only through a real cluster's client, which the test's model ledger is not. `test_old_payment_files.py` covers them on real processes |
 
 Four earlier rows are resolved. Each run of `overloaded_executors_…` must reach 90% again; its limit had been lowered after it failed with 2,494 a second, although 32 seeds showed no regression.

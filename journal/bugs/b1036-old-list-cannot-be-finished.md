@@ -10,3 +10,8 @@
   With all rows rejected, both leave the same state: two declarations of one id with different hashes, and no record of a row. Nothing of the list is paid, so its rows can run under a new id.
 - **Cost:** None for other lists.
 - **Test:** `a_list_whose_rows_0_5_0_saw_rejected_is_finished_beside_its_results`, `a_refused_edit_names_the_path_of_its_unpaid_rows`. `a_list_whose_rows_0_5_0_saw_rejected_is_finished_without_its_results` is expected to fail.
+
+## B1806 (open): the same copy pays again beside its results
+
+A model that tested this fix, and had not written it, showed that the argument above is incomplete. A list was paid under 0.5.0, and its redated copy with rewritten references was rejected there for a frozen account.
+Beside that copy's results, 0.6.0 takes it for a half-paid list, and pays it again. No fix was tried, and it has no test.

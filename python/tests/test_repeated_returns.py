@@ -1,7 +1,9 @@
 """The repeat of a large pacs.004 leaves its searches to the returns that are not paid yet."""
 
+import datetime
+
 from hub import Hub, read_final_statuses, run_hub_cluster
-from iso_messages import format_pacs_008
+from iso_messages import CREATION_TIME, format_pacs_008
 from local_cluster import run_cluster, wait_until
 from lying_replica import CREDIT, LyingReplica
 from test_originals import format_ids, format_return, format_returns
@@ -29,3 +31,25 @@ def test_a_settled_return_needs_no_search_for_its_credit(tmp_path):
             return liar.lie_counts[CREDIT] == count
 
         wait_until(is_repeated_without_search)
+
+
+def test_a_repeat_with_a_later_date_is_sent_to_renew_its_record(tmp_path):
+    today = datetime.date.fromisoformat(CREATION_TIME[:10])
+    repeat = format_returns(format_return(format_ids(number=1), return_id="R1"))
+    first = repeat.replace(f"Dt>{today}<", f"Dt>{today - datetime.timedelta(days=1)}<")
+    assert first != repeat
+    with run_hub_cluster(tmp_path, 60) as network:
+        cluster_id = bytes.fromhex(network.cluster.id)
+    liar = LyingReplica(tmp_path / "bank-1", cluster_id, seed=0)
+    with liar.serve_terminals(), run_cluster(tmp_path, has_gateways=True) as network:
+        payer, payee = map(Hub, network.gateway_urls[:2])
+        assert read_final_statuses(payer, format_pacs_008((1, "5"))) == ["ACSC"]
+        assert read_final_statuses(payee, first) == ["ACSC"]
+        count = liar.lie_counts[CREDIT]
+
+        def has_searched_for_credit():
+            # Only the path that sends a request searches, and the liar alters half of the searches.
+            assert read_final_statuses(payee, repeat) == ["ACSC"]
+            return liar.lie_counts[CREDIT] > count
+
+        wait_until(has_searched_for_credit)

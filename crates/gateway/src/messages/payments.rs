@@ -100,7 +100,7 @@ impl MessageRun {
     ) -> Result<Option<RowResult>> {
         let mut probe = instruction.create_unpayable_row();
         // Without terms, its status needs no search of the history.
-        let content_tag = std::mem::take(&mut probe.terms).content_tag;
+        let terms = std::mem::take(&mut probe.terms);
         let read_status = async |subject| {
             anyhow::Ok(self.ledger.read_statuses([subject].into_iter(), 0).await?[0])
         };
@@ -109,7 +109,9 @@ impl MessageRun {
             && let PaymentStatus::Settled(position) =
                 read_status(StatusSubject::Reference(probe.reference)).await?
             && let Some(receipt) = self.ledger.fetch_complete_receipt(position).await?
-            && content_tag
+            // Only a request renews the record for a later date.
+            && receipt.proof.entry.operation.get_terms().date == terms.date
+            && (terms.content_tag)
                 .is_some_and(|tag| self.ledger.has_content_tag(&receipt.proof.entry.operation, tag))
         {
             return Ok(Some(RowResult::from_settlement(position, true)));

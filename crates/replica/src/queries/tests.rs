@@ -155,7 +155,10 @@ fn search_that_meets_a_gap_is_refused() {
 
 #[test]
 fn search_for_a_credit_passes_over_excluded_blocks() {
-    for (gap, expected) in [(22..31, Ok(7)), (4..10, Err(Refusal::NotAuthorized))] {
+    // The last gap may hide a later credit.
+    for (gap, expected) in
+        [(2..5, Ok(7)), (4..10, Err(Refusal::NotAuthorized)), (22..31, Err(Refusal::NotReady))]
+    {
         let history = SlowHistory { gap: (gap.clone(), Micros::MAX), ..create_repeated_payment() };
         let credit = history.run_search(1, |search, progress| {
             search.exclude_heights([gap.start..=gap.end - 1].into());

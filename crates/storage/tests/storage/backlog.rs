@@ -36,7 +36,9 @@ fn neither_a_step_nor_a_snapshot_waits_for_the_whole_backlog() {
 
 #[test]
 fn log_waits_while_the_segment_writer_is_blocked() {
-    const MAX_LOG_BYTES: u64 = 64 << 20;
+    // The limit is 32 files of 1 MiB. Their real lengths depend on the groups that the writer forms.
+    const MAX_FILE_COUNT: usize = 36;
+    const QUEUED_BYTES: u64 = 16 << 20;
     let (directory, chain) = (tempfile::tempdir().unwrap(), Chain::new(100_000));
     let disk = crate::blocking_disk::BlockingDisk::new("segments");
     let (secret, config) = (Default::default(), create_config(1 << 20));
@@ -54,13 +56,12 @@ fn log_waits_while_the_segment_writer_is_blocked() {
     harness.store.require_segments(&chain.list_segments(100 * SEGMENT_HEIGHTS));
     wait_until(|| disk.is_blocking());
     let mut height = SEGMENT_HEIGHTS;
-    while harness.store.get_statistics().queued_bytes < MAX_LOG_BYTES / 4 {
+    while harness.store.get_statistics().queued_bytes < QUEUED_BYTES {
         height += 1;
         harness.log.append(chain.create_records(height..=height));
         std::thread::sleep(Duration::from_millis(1));
-        let lengths =
-            find_files(directory.path(), "log").into_iter().flat_map(|own| own.metadata());
-        assert!(lengths.map(|own| own.len()).sum::<u64>() < MAX_LOG_BYTES, "height {height}");
+        let file_count = find_files(directory.path(), "log").len();
+        assert!(file_count <= MAX_FILE_COUNT, "file_count {file_count} at height {height}");
     }
     drop(guard);
     wait_until(|| harness.store.get_statistics().queued_bytes == 0);

@@ -239,16 +239,18 @@ fn start_reads_only_the_prefix_of_a_chunk_until_damage_is_reported() {
         harness.store.commit_snapshot(&create_snapshot(20, &[bytes])).unwrap();
         let prefix = harness.store.read_chunk_prefixes(20, &[0]).remove(0).unwrap();
         assert_eq!((&prefix.bytes[..], prefix.digest), (&b"prefix"[..], chunk.digest));
+        if reports_damage {
+            harness.store.report_chunk_damage();
+        }
+        // The scrub of an open store may report the damage itself, also during the first start.
+        drop(harness);
         let path = directory.path().join("snapshots/000000000020/000000.chunk");
         let mut contents = std::fs::read(&path).unwrap();
         let offset = contents.windows(6).position(|window| window == marker.as_bytes()).unwrap();
         contents[offset] ^= 1;
         std::fs::write(path, contents).unwrap();
-        if reports_damage {
-            harness.store.report_chunk_damage();
-        }
-        drop(harness);
-        for _ in 0..2 {
+        let start_count = if expected_height == 20 { 1 } else { 2 };
+        for _ in 0..start_count {
             assert_eq!(recover_directory(directory.path()).snapshot_height, Some(expected_height));
         }
     }

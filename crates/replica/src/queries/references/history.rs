@@ -353,6 +353,12 @@ impl<'a> HistorySearch<'a> {
         while let Some(height) = self.find_next_height(scan)? {
             if let Some(index) = self.read_block(height)?.entries.iter().rposition(is_credit) {
                 progress.scan = None;
+                // A lost block may have a later credit with this reference, unless it is a UUID.
+                if !reference.is_uuid()
+                    && self.excluded_heights.overlaps(&(height..=self.certified_height))
+                {
+                    return Err(Refusal::NotReady.into());
+                }
                 return Ok(EntryPosition { height, index: index as u32 });
             }
         }

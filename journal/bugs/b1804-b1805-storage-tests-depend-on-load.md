@@ -1,0 +1,8 @@
+# B1804, B1805: two storage tests failed under load
+
+**Found by** a run of all tests, and then by running the storage tests many times in parallel. Both tests were wrong, and the product was not changed.
+
+| Id | Test | Cause | Now |
+|---|---|---|---|
+| B1804 | `start_reads_only_the_prefix_of_a_chunk_…`, 22 of 300 runs | It damaged a chunk while the store was open, so the scrub could report that first. | It damages the chunk after the store is closed, and starts only once where the damage must stay unknown. |
+| B1805 | `log_waits_while_the_segment_writer_is_blocked`, 1 of 24 runs | The log stopped at 34 files in every run that reached the limit. With files of 1 MiB, a group of writes can double their length, so they had 48 to 75 MiB against the test's 64. | It permits 36 files. At the usual 1.4 MiB, 64 MiB were 45. |
