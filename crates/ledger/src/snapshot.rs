@@ -21,6 +21,7 @@ use crate::encryption::{DirectoryItem, iterate_directory_items};
 use crate::execution_pages::{EXECUTION_PAGE_TAG, ExecutionPages, PageCache, restore_page};
 use crate::liquidity::{AgentState, CalendarState, FundingFingerprint, WatchedRule};
 use crate::paged_array::{PAGE_LENGTH, PagedArray};
+use crate::references::ReferenceRecord;
 use crate::references::{
     REFERENCE_PAGE_TAG, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
 };
@@ -73,6 +74,8 @@ pub enum Item {
     OpeningCaps(Arc<[Option<u64>]>),
     /// Likewise. It has the approver.
     UsedApproval(ApprovalKey, PublicKey),
+    /// Likewise. It replaces the `Reservation` of one that has a record in both tables.
+    RenewedReservation(Reservation, ReferenceRecord),
 }
 
 /// Packs `items` into chunks.
@@ -150,7 +153,10 @@ impl LedgerSnapshot {
             .chain(self.fundings.iterate_rows().map(|row| Item::Funding(row.0, row.1)))
             .chain(calendar.map(Item::Calendar))
             .chain(alert_rules.iter().map(|(&bank, rules)| Item::AlertRules(bank, rules.clone())))
-            .chain(self.reservations.iter().cloned().map(Item::Reservation))
+            .chain(self.reservations.iter().map(|own| match own.other_record {
+                Some(record) => Item::RenewedReservation(Reservation::clone(own), record),
+                None => Item::Reservation(own.clone()),
+            }))
             .chain(
                 Some(self.totals.opening_caps.clone())
                     .filter(|caps| !caps.is_empty())
@@ -362,6 +368,9 @@ impl Ledger {
                 .set_acceptance_rule(bank, Some(rule))
                 .map_err(|_| DecodeError(format!("bank {bank} has the invalid {rule:?}")))?,
             Item::Reservation(reservation) => state.restore_reservation(reservation)?,
+            Item::RenewedReservation(reservation, record) => state.restore_reservation(
+                Reservation { other_record: Some(record), ..reservation }.into(),
+            )?,
             Item::SettlementAgent(agent) => state.totals.settlement_agent = agent,
             Item::Funding(reference, content) => _ = state.fundings.set_value(reference, content),
             Item::Calendar(calendar) => state.totals.calendar = calendar,

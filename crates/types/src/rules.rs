@@ -48,7 +48,7 @@ pub struct Rules {
     pub archives_partial_segments: bool,
     /// A cut's timestamp is proposed and checked by the range of the members' clocks, not their median.
     pub tolerates_clock_spread: bool,
-    /// A repeat with a later date of the same lifetime renews the record of an open reservation.
+    /// A repeat with a later date or the other lifetime renews the record of an open reservation.
     pub renews_reservations: bool,
     /// What a lane carries above its limit leaves the others at least a quarter of theirs.
     pub separates_lane_excess: bool,

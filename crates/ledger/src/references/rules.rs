@@ -87,11 +87,9 @@ impl State {
                 _ => permission?,
             }
             if held.last_times[id.lifetime as usize] < Some(last_time) {
-                // In the other table, a copy could outlive the record of the reservation's resolution.
                 let is_reserved = held.record.verdict == Verdict::Reserved;
-                let is_own_table = held.last_times[id.lifetime as usize].is_some();
                 require_condition(
-                    !is_reserved || (is_own_table && self.rules.renews_reservations),
+                    !is_reserved || self.rules.renews_reservations,
                     Rejection::RecordNotRenewed,
                 )?;
                 (permission.and_then(|()| self.require_capacity(id, key_row)))
@@ -101,7 +99,7 @@ impl State {
                 let record = ReferenceRecord { key: digests.key, last_time, ..held.record };
                 let record = self.insert_record(id, key_row, record);
                 if is_reserved {
-                    self.renew_reservation(record);
+                    self.renew_reservation(id, record);
                 }
             }
             return convert_status(&claim, status);

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use wulan_types::{
     AcceptanceRule, Access, AccountId, BankId, CompactRequest, DecodeError, Entry, EntryPosition,
-    Height, MAX_ANSWERS, Micros, Operation, Outcome, PaymentView, ReferencedTransfer, Rejection,
-    ReservationAnswer, ResolvedReservation, ReturnReason,
+    Height, Lifetime, MAX_ANSWERS, Micros, Operation, Outcome, PaymentView, ReferencedTransfer,
+    Rejection, ReservationAnswer, ResolvedReservation, ReturnReason,
 };
 
 use super::Reservation;
@@ -76,16 +76,22 @@ impl State {
         record: ReferenceRecord,
         deadline: Micros,
     ) {
-        let reservation = Reservation { request: request.clone(), key_row, record, deadline };
+        let request = request.clone();
+        let reservation = Reservation { request, key_row, record, deadline, other_record: None };
         self.reservations.insert_reservation(reservation.into());
         self.undo_log.push(Undo::Reserved(record.position));
     }
 
-    /// Has the resolution replace `record`, which is a later copy of an open reservation's.
-    pub fn renew_reservation(&mut self, record: ReferenceRecord) {
+    /// Has the resolution replace `record`, which is a later copy of an open reservation's in table `id`.
+    pub fn renew_reservation(&mut self, id: TableId, record: ReferenceRecord) {
         if let Some(first) = self.reservations.remove_reservation(record.position) {
-            self.undo_log.push(Undo::Resolved(first.clone()));
-            self.open_reservation(&first.request, first.key_row, record, first.deadline);
+            let mut renewed = Reservation::clone(&first);
+            match id.lifetime == get_table_id(first.get_transfer()).lifetime {
+                true => renewed.record = record,
+                false => renewed.other_record = Some(record),
+            }
+            self.reservations.insert_reservation(renewed.into());
+            self.undo_log.extend([Undo::Resolved(first), Undo::Reserved(record.position)]);
         }
     }
 
@@ -182,11 +188,23 @@ impl State {
             Err(reason) => (Verdict::Rejected(reason), Outcome::Rejected(reason)),
         };
         let transfer = reservation.get_transfer().clone();
-        let id = get_table_id(&transfer);
-        // Once the first record is dropped, another payment may have taken the reference.
-        if reservation.record.last_time >= self.get_retention_horizon(id) {
-            let record = ReferenceRecord { verdict, position, ..reservation.record };
-            self.insert_record(id, reservation.key_row, record);
+        let own_id = get_table_id(&transfer);
+        for id in Lifetime::ALL.map(|lifetime| TableId { lifetime, ..own_id }) {
+            let record = if id.lifetime == own_id.lifetime {
+                Some(reservation.record)
+            } else {
+                reservation.other_record
+            };
+            // Once a record is dropped, another payment may have taken the reference.
+            if let Some(record) =
+                record.filter(|own| own.last_time >= self.get_retention_horizon(id))
+            {
+                self.insert_record(
+                    id,
+                    reservation.key_row,
+                    ReferenceRecord { verdict, position, ..record },
+                );
+            }
         }
         let reason =
             answer.decline_reason.filter(|_| verdict == Verdict::Rejected(Rejection::Declined));

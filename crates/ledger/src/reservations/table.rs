@@ -20,6 +20,10 @@ pub struct Reservation {
     /// The record that says it is reserved. The resolution appends a copy with the verdict.
     pub(crate) record: ReferenceRecord,
     pub(crate) deadline: Micros,
+    /// Its copy in the other lifetime's table, after a repeat with that lifetime. It has a snapshot
+    /// item of its own, so that the bytes of rules version 5 stay.
+    #[borsh(skip)]
+    pub(crate) other_record: Option<ReferenceRecord>,
 }
 
 impl Reservation {

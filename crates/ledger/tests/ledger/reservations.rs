@@ -235,13 +235,33 @@ fn a_repeat_with_a_later_date_renews_an_open_reservation() {
     }
 }
 
-/// What remains of B820.
-#[test]
-#[should_panic(expected = "the repeat does not wait")]
-fn a_standard_repeat_of_an_open_instant_payment_waits() {
-    let mut fixture = create_fixture();
+/// Reserves an instant payment, and returns the actual and the expected outcome of a standard repeat.
+fn repeat_as_standard(version: RulesVersion) -> (Fixture, Outcome, Outcome) {
+    let mut fixture = Fixture::with_rules_version(Some(version));
+    let rule = AcceptanceRule { first_account: 0, last_account: 0, timeout_us: TIMEOUT };
+    fixture.run_bank_action(1, BankAction::SetAcceptance(Some(rule)));
     fixture.time = DAY;
     let EntryPosition { height, index } = reserve_payment(&mut fixture, &create_instant("A", DAY));
     let outcome = fixture.run_operation(TERMINAL, create_dated(1, "A", 1));
-    assert_eq!(outcome, AlreadyReserved { height, index }, "the repeat does not wait");
+    (fixture, outcome, AlreadyReserved { height, index })
+}
+
+#[test]
+fn a_standard_repeat_of_an_open_instant_payment_waits() {
+    let (mut fixture, outcome, expected) = repeat_as_standard(6);
+    assert_eq!(outcome, expected);
+    fixture.restart_ledger();
+    fixture.time += 2 * TIMEOUT;
+    assert_eq!(fixture.commit_requests(&[]).entries[0].outcome, Rejected(TimedOut));
+    // The instant record is dropped by then, and the standard date has not expired.
+    fixture.time = 8 * DAY + DAY / 2;
+    assert_eq!(fixture.run_operation(TERMINAL, create_dated(1, "A", 1)), Rejected(TimedOut));
+}
+
+/// What remains of B820.
+#[test]
+#[should_panic(expected = "the repeat does not wait")]
+fn a_standard_repeat_of_an_open_instant_payment_waits_under_version_5() {
+    let (_, outcome, expected) = repeat_as_standard(5);
+    assert_eq!(outcome, expected, "the repeat does not wait");
 }

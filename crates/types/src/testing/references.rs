@@ -359,7 +359,7 @@ impl ReferenceModel {
         (last_time.saturating_add(table.limits.window_us), last_time < table.payment_horizon)
     }
 
-    /// Replaces the record of the reservation at `reservation`, if that is still held.
+    /// Replaces the records of the reservation at `reservation` that are still held.
     pub(super) fn record_resolution(
         &mut self,
         request: &ModelRequest,
@@ -367,12 +367,13 @@ impl ReferenceModel {
         outcome: Outcome,
     ) {
         let Some((key, _)) = request.get_key_and_date() else { return };
-        let (time, table) = (self.time, self.get_table(request));
-        if let Some((first, last_time)) =
-            table.records.get(&key).filter(|own| own.0.position == reservation).cloned()
-        {
-            let record = Record { position: request.position, outcome, ..first };
-            table.add_record(request.signer, key, record, last_time.max(time));
+        for table in &mut self.tables[usize::from(request.access.bank)] {
+            if let Some((first, last_time)) =
+                table.records.get(&key).filter(|own| own.0.position == reservation).cloned()
+            {
+                let record = Record { position: request.position, outcome, ..first };
+                table.add_record(request.signer, key, record, last_time.max(self.time));
+            }
         }
     }
 
@@ -497,9 +498,8 @@ impl ReferenceModel {
         let (renews_reservations, table) =
             (self.rules.renews_reservations, self.get_table(request));
         if table.records.get(&key).is_none_or(|own| own.1 < last_time) {
-            let is_held = table.records.get(&key).is_some_and(|own| own.1 >= table.record_horizon);
-            let is_reserved = matches!(first.outcome, Outcome::Reserved { .. })
-                && !(renews_reservations && is_held);
+            let is_reserved =
+                matches!(first.outcome, Outcome::Reserved { .. }) && !renews_reservations;
             let has_max_copies =
                 table.retention_horizon.is_some() && table.copy_counts.get(&key) >= Some(&128);
             if denial.is_some() || is_reserved || has_max_copies || self.is_full(request) {
