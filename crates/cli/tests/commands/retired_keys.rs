@@ -1,10 +1,11 @@
 //! Receipts, statements and positions whose signer has replaced its keys.
 
 use std::fs;
-use std::io::Write;
+use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
-use std::process::Command;
+use std::process::{Command, Stdio};
 
+use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use wulan_types::*;
 
@@ -152,5 +153,48 @@ fn an_audit_passes_although_its_replicas_key_is_retired_meanwhile() {
     });
     fifo.write_all(&fs::read(path.join("bank-0/data/key-changes.json")).unwrap()).unwrap();
     drop(fifo);
+    assert_eq!(audit.wait_for_exit(), Some(0));
+}
+
+/// Leaves bank 0 with the change of its key, and with a data directory that ends before that block.
+/// `new-data` has the block.
+fn create_home_behind_its_change(path: &Path) {
+    let testnet = Testnet::start_cluster(path);
+    testnet.wait_for_equal_state(path);
+    testnet.stop_cluster();
+    let mut copy = Command::new("cp");
+    assert!(
+        copy.args(["-a", "bank-0/data", "old-data"]).current_dir(path).status().unwrap().success()
+    );
+    let testnet = Testnet::start_cluster(path);
+    submit_proposal(path, "replace-keys --bank 0 --new-replica-key new.key", 1..4, 0);
+    testnet.stop_cluster();
+    let rename_file = |old, new| fs::rename(path.join(old), path.join(new)).unwrap();
+    rename_file("new.key", "bank-0/replica.key");
+    let testnet = Testnet::start_cluster(path);
+    testnet.wait_for_equal_state(path);
+    testnet.stop_cluster();
+    // With a member's key, the audit would trust the data directory.
+    rename_file("bank-0/replica.key", "new.key");
+    rename_file("bank-0/data", "new-data");
+    rename_file("old-data", "bank-0/data");
+}
+
+#[test]
+fn an_audit_waits_for_the_block_of_a_stored_key_change() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    create_home_behind_its_change(path);
+    // Nothing on this disk tells its last block from a forgery.
+    run_wulan(path, "audit", 5);
+
+    let mut audit =
+        ProcessGroup::spawn_command(create_command(path, "audit").stderr(Stdio::piped()));
+    let mut notes = BufReader::new(audit.0.stderr.take().unwrap()).lines();
+    assert!(notes.any(|note| note.unwrap().starts_with("Waiting for block")));
+    kill_process(Pid::from_child(&audit.0), Signal::STOP).unwrap();
+    fs::rename(path.join("bank-0/data"), path.join("old-data")).unwrap();
+    fs::rename(path.join("new-data"), path.join("bank-0/data")).unwrap();
+    kill_process(Pid::from_child(&audit.0), Signal::CONT).unwrap();
     assert_eq!(audit.wait_for_exit(), Some(0));
 }

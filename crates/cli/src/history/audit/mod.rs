@@ -17,6 +17,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use clap::Args;
 use wulan_storage::history::ReadError;
+use wulan_types::Height;
 
 use self::checkpoint::Checkpoint;
 pub use self::explain::{ExplainArguments, run_explain};
@@ -27,6 +28,8 @@ use crate::output::{Exit, Printer};
 
 /// Each pass reads the log and verifies the snapshots again.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+const PROOF_ATTEMPT_COUNT: usize = 10;
+const PROOF_INTERVAL: Duration = Duration::from_millis(500);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
 #[derive(Args)]
@@ -39,6 +42,30 @@ pub struct AuditArguments {
     follow: bool,
     #[command(flatten)]
     source: SourceArguments,
+}
+
+/// Returns whether the history proves block `height` when it is opened again. A replica stores a key
+/// change before the blocks that lead to it, so this waits for those.
+fn wait_for_proof(source: &SourceArguments, height: Height, printer: Printer) -> bool {
+    for attempt in 0..PROOF_ATTEMPT_COUNT {
+        if let Ok(history) = source.open_audited_history() {
+            if history.read_verified_block(height).is_some() {
+                return true;
+            }
+            let last_change = history.key_history.get_changes().last();
+            let change_height = last_change.map_or(0, |own| own.certificate.header.height);
+            if change_height <= history.get_stored_height() {
+                break;
+            }
+            if attempt == 0 {
+                printer.print_note(&format!(
+                    "Waiting for block {change_height}, which has a key change."
+                ));
+            }
+        }
+        std::thread::sleep(PROOF_INTERVAL);
+    }
+    false
 }
 
 pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
@@ -85,9 +112,7 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
         // A key change during the pass can retire the signers of the last block that it has opened.
         if let (Ok(()), Some(height)) = (&result, audit.totals.first_unproven_height)
             && retried_height.replace(height) != Some(height)
-            && source
-                .open_audited_history()
-                .is_ok_and(|own| own.read_verified_block(height).is_some())
+            && wait_for_proof(&source, height, printer)
         {
             continue;
         }
