@@ -6,8 +6,10 @@
 
 **Cause.** The common version is computed only when an epoch ends. That is execution under rules version 5, and cannot change.
 
-**Fix.** `admin submit` first waits, by ordered reads, until the current epoch has ended. A refusal at admission would not do, since the terminal would fail over to the member of 0.5.0.
+**Fix.** The client first waits, by ordered reads, until the current epoch has ended. At first only `admin submit` did; the wait is now in the one path by which the commands, Rust and Python send a request. A refusal at admission would not do, since the terminal would fail over to the member of 0.5.0.
 
-**Cost.** Up to one epoch, and a few balance reads. A program that submits the proposal itself does not wait, and a member can still go back while the command runs.
+**Cost.** Up to one epoch, and a few balance reads. A member can still go back while the request is in flight, as it can just after the activation.
 
-**Test.** `an_activation_is_not_ordered_in_the_epoch_in_which_its_command_starts`.
+**Still open.** An HTTP terminal and one of 0.5.0 do not wait. No replica of 0.6.0 can stop their proposal: the member of 0.5.0 admits it, and rules version 5 then fix its outcome.
+
+**Test.** `an_activation_is_not_ordered_in_the_epoch_in_which_its_command_starts`. `unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member` is expected to fail.

@@ -1,30 +1,43 @@
-//! Waits for the end of an epoch.
+//! Delays the activation of a rules version until an epoch has ended.
 
 use std::time::Duration;
 
-use wulan_types::{AccountId, BankId, Epoch, Operation};
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
+use wulan_types::{AccountId, BankId, ConsortiumAction, Epoch, Operation};
 
-use crate::{Client, ClientError, Settlement};
+use crate::{Client, Resolution, Settlement};
 
 const READ_INTERVAL: Duration = Duration::from_millis(100);
 
+/// The ledger compares the members' versions only when an epoch ends.
+pub(crate) fn needs_new_epoch(operation: &Operation) -> bool {
+    matches!(operation, Operation::Consortium(request)
+        if matches!(request.proposal.action, ConsortiumAction::ActivateRules { .. }))
+}
+
 impl Client {
-    /// Returns once an epoch has ended that was open during this call. `bank` is this client's.
-    pub async fn wait_for_next_epoch(&self, bank: BankId) -> Result<(), ClientError> {
-        let first_epoch = self.read_current_epoch(bank).await?;
-        while self.read_current_epoch(bank).await? <= first_epoch {
-            tokio::time::sleep(READ_INTERVAL).await;
+    /// Returns once an epoch has ended that was open during this call.
+    pub(crate) fn wait_for_next_epoch(&self) -> BoxFuture<'_, Result<(), Resolution>> {
+        async {
+            let first_epoch = self.read_current_epoch().await?;
+            while self.read_current_epoch().await? <= first_epoch {
+                tokio::time::sleep(READ_INTERVAL).await;
+            }
+            Ok(())
         }
-        Ok(())
+        .boxed()
     }
 
-    /// An ordered read is never stale, and makes an idle ledger add a block.
-    async fn read_current_epoch(&self, bank: BankId) -> Result<Epoch, ClientError> {
-        let read = Operation::Balance { account: AccountId { bank, number: 0 } };
-        match self.resolve_outcome(&self.sign_request(read, &[])?).await {
+    /// An ordered read is never stale, and makes an idle ledger add a block. The receipt of its
+    /// rejection serves as well, so the key need not belong to the account's bank.
+    async fn read_current_epoch(&self) -> Result<Epoch, Resolution> {
+        let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
+        let request = self.sign_request(read, &[]).or(Err(Resolution::Unknown))?;
+        match self.execute_request(&request).await {
             Settlement::Saved(receipt) => Ok(receipt.certificate.header.epoch),
-            Settlement::Refused(reason) => Err(ClientError::Refused(reason)),
-            _ => Err(ClientError::Timeout),
+            Settlement::Refused(reason) => Err(Resolution::Refused(reason)),
+            _ => Err(Resolution::Unknown),
         }
     }
 }

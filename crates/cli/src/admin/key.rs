@@ -2,13 +2,10 @@
 
 use anyhow::{Context, Result};
 use wulan_client::Cluster;
-use wulan_types::{
-    BankAction, BankId, ConsortiumAction, KeyRole, MemberChange, Operation, PublicKey,
-};
+use wulan_types::{BankAction, BankId, KeyRole, MemberChange, Operation, PublicKey};
 
 use crate::admin::members::{wait_for_change, warn_of_shared_addresses};
 use crate::output::{Exit, Printer};
-use crate::receipts::RequestResult;
 use crate::terminal::{SubmissionArguments, Terminal};
 
 pub async fn submit_admin_operation(
@@ -22,14 +19,6 @@ pub async fn submit_admin_operation(
         && let BankAction::SetAddresses(addresses) = &**action
     {
         warn_of_shared_addresses(&terminal.cluster.get_key_history(), bank, addresses, printer);
-    }
-    // The ledger compares the members' versions only when an epoch ends.
-    if let Operation::Consortium(request) = &operation
-        && let ConsortiumAction::ActivateRules { .. } = request.proposal.action
-        && let Err(error) = terminal.client.wait_for_next_epoch(bank).await
-    {
-        let result = RequestResult::from_error(None, error);
-        return Ok(result.print_with_advice("The proposal was not sent.", printer));
     }
     let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
     if exit == Exit::Success {

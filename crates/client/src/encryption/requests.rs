@@ -245,6 +245,11 @@ impl Client {
                 resolution => resolution,
             }
         };
+        if crate::epochs::needs_new_epoch(&request.operation)
+            && let Err(resolution) = self.wait_for_next_epoch().await
+        {
+            return resolution;
+        }
         let remittance = request.get_remittance();
         if !request.operation.needs_encryption(remittance) {
             return submit(request.clone()).await;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use wulan_lab::scenario::{FaultKind, Rate};
-use wulan_lab::simulation::{NEVER, Plan, RunOutcome, Transit};
+use wulan_lab::simulation::{NEVER, Plan, RunOutcome, Transit, run_scripted_plan};
 use wulan_replica::PeerMessage;
 use wulan_types::*;
 
@@ -119,6 +119,27 @@ fn unforced_proposal_is_rejected_until_every_running_member_supports_the_version
     let mut plan = create_mixed_plan(4, Policy::Learned, 3);
     install_next_version(&mut plan, 3, 1_500 * MILLISECOND..NEVER);
     check_rejection_and_activation(&plan, [SECOND, 3 * SECOND]);
+}
+
+/// Known issue: `journal/bugs/b1575-activation-after-a-downgrade.md`. Like an HTTP terminal, the
+/// proposal does not wait for the end of the epoch.
+#[test]
+#[should_panic(expected = "the activation has stopped a running member")]
+fn unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member() {
+    let mut plan = create_mixed_plan(4, Policy::Fixed(ProtocolKind::Pbft), 3);
+    plan.parameters.epoch_duration_us = 3 * SECOND;
+    plan.scenario.phases[0].duration_s = 10.0;
+    install_next_version(&mut plan, 3, 0..4 * SECOND);
+    let mut action = Some(ConsortiumAction::ActivateRules { version: NEXT_VERSION });
+    let outcome = run_scripted_plan(&plan, |transit| {
+        if let Some(action) = action.take_if(|_| transit.time >= 5 * SECOND) {
+            inject_proposal(transit, action);
+        }
+    });
+    assert!(
+        list_stopped_replicas(&outcome).is_empty(),
+        "the activation has stopped a running member"
+    );
 }
 
 #[test]
