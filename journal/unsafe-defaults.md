@@ -3,20 +3,21 @@
 A model that had not written the code listed 26 warnings of the manual of 0.5.0 that apply without any option. A warning is no fix, so a second model went through them.
 Each is fixed, is an open bug with its own entry, or has the argument why no default can remove it. The arguments rest on reading, not on runs.
 
-A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16 to D20 and D26. **These five are open**, because their arguments do not hold:
+A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16 to D20 and D26. It rejected five arguments:
 
-| | Objection |
-|---|---|
-| D1, D23 | They show only that a fix is incompatible. The command could require a reference and a date, or the choice between a theft and a routine change. |
-| D22 | The directory later becomes the replica's home, so a separate one would keep those keys off that machine. |
-| D24 | An omitted regulator loses its right to read. Under `full`, members could report that as they report plaintext. |
-| D25 | `enrol` could require a range, or an explicit option for all accounts. |
+| | Objection | Result |
+|---|---|---|
+| D1 | It shows only that a fix is incompatible. The command could require a reference and a date. | [A new argument](#d1-a-required-reference-is-no-fix) |
+| D22 | The directory later becomes the replica's home, so a separate one would keep those keys off that machine. | [Built and withdrawn](#d22-d23-d25-required-options) |
+| D23 | The command could require the choice between a theft and a routine change. | The same |
+| D24 | An omitted regulator loses its right to read. Under `full`, members could report that as they report plaintext. | Reported |
+| D25 | `enrol` could require a range, or an explicit option for all accounts. | The same |
 
 ## Wrong results and double payments
 
 | | Warning | Result |
 |---|---|---|
-| D1 | A transfer without a reference pays each time it is signed, and an undated one again after 7 days. | **No fix.** A repeat and a second equal payment are the same input, and the second must settle. A default date would come from the clock, so the late repeat would have a new one. Requiring both would stop every program that omits them. No result is wrong: after a timeout the command prints the id that `lookup` takes. |
+| D1 | A transfer without a reference pays each time it is signed, and an undated one again after 7 days. | **No fix**; see [below](#d1-a-required-reference-is-no-fix). |
 | D2 | A UETR with a new date pays again after its record has expired. | [B810](bugs/b810-uetr-settles-again.md) |
 | D3 | A file with a new id or date pays again. | [B812](bugs/b812-changed-list-id-or-date.md) |
 | D4 | A truncated CSV pays a cut amount, and the complete file is then refused. | **Fixed** by [B811](bugs/b811-truncated-list.md), and B812 offers the added rows. A file that is cut between rows equals a shorter list; it pays only whole, correct rows. |
@@ -29,6 +30,27 @@ A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16
 | D11 | `audit` passes with `unchecked` signatures, and the margin rests on an old scrub. | **No wrong result.** A thin form lacks the signed bytes, so one member's disk cannot show them, and the audit counts them. The scrub is [B191](bugs/b191-deleted-archive-files.md). |
 | D12 | After an upgrade, a copy of a file of 0.1.0, or an old message at a new path, can pay again. | [B817](bugs/b817-list-without-its-tag-key.md) and [B819](bugs/b819-old-unpaid-row.md) cover what has a record. **No fix** without one: such a copy and a new list with equal rows are the same input. |
 | D13 | Clocks that are ahead together stop all payments. | [K16](bugs/k16-wrong-majority-clocks.md). Requests are refused, and none gets a wrong result. |
+
+### D1: a required reference is no fix
+
+The command could require `--reference` and `--date`. That would remove no double payment.
+
+A payment is paid twice only if its caller runs the command again without anything that it stored before the first run. Two equal payments must both settle, whatever the interface.
+So take a caller that has stored nothing. Its repeat and its second payment are the same program in the same state, and supply their arguments in the same way.
+If the arguments are required, it makes them up, as in `--reference $(uuidgen) --date $(date +%F)`, and the repeat pays again. If it derives them from the amount and the accounts, its second payment is reported as settled and never paid, which is worse.
+The command cannot see where an argument came from. The same holds for the date: one that is read from the clock at the repeat makes a new payment after 7 days, exactly like none.
+
+A caller that does store something is safe today, with a reference and a date, or with the request id that the command prints before it sends.
+No result is wrong for the others either: a run without a receipt exits with 4 or 5, says that it may still execute, and prints the `lookup` that decides it.
+
+The requirement would thus change only which callers run at all. It would stop every script of 0.5.0 that pays without a reference, in a release that banks install under load, and the shortest repair is the made-up reference above.
+
+| Other design | Why not |
+|---|---|
+| Record unresolved requests in a local file | It misses a repeat on another machine or after a restore, and stops a real second payment after each outage. |
+| Search the history before each undated payment | It fails after pruning, and the manual lets a bank reuse an expired reference. |
+
+Neither was built.
 
 ## Data loss
 
@@ -47,8 +69,22 @@ A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16
 | D19 | An upgraded cluster keeps sending plaintext, and old remittances stay readable. | **No fix.** The upgrade cannot create the banks' secret keys or replace their terminals, so requiring encryption would stop their payments. Every member has stored the old texts, and certificates cover them. |
 | D20 | Every member sees accounts, amounts, references, times and sizes. | **No fix.** Each replica executes the transfer and compares its reference. A hashed invoice number could be guessed, and would break the payee's match. |
 | D21 | A saved receipt holds the text and its key. | Its file mode is **fixed** by [B1312](bugs/b1312-receipt-is-readable-by-all.md). Proving the text is the receipt's purpose, and it opens no other payment. |
-| D22 | `keygen --home` puts the admin, reading and tag keys beside `replica.key`. | **No fix.** Each has mode 600, and the replica needs none of them. The command runs as one user on one machine, so any other default directory has the same readers. `reading.key` cannot follow permissions, since a payer encrypts to a bank, and forward secrecy would contradict reading the retained history. |
-| D23 | After `publish-keys`, a stolen previous key stays in use for an hour. | **No fix.** The ledger cannot tell a theft from a routine change, whose hour keeps running terminals from being refused. The bank states a theft with `--revoke`. Terminals change within two minutes in either case. A cut-off replica cannot know of the revocation. |
-| D24 | A payer and a faulty replica can send plaintext or omit the regulator. | [B869](bugs/b869-plaintext-is-not-reported.md) reports plaintext. An omitted regulator is not reported: only the admitting replica sees a coded envelope. It exposes nothing, and the regulator sees each row that it cannot read. |
-| D25 | A terminal key debits every account of its bank, and a narrowed key can confirm a guess. | **No fix.** An enrolment without options is the admin's grant of all accounts, and no narrower default could know which to grant. A repeat must get its first result also from a narrowed key, so an equal guess is told from a conflict; it needs the reference, the accounts, the amount and the text. |
+| D22 | `keygen --home` puts the admin, reading and tag keys beside `replica.key`. | **Not changed**; see [below](#d22-d23-d25-required-options). `reading.key` cannot follow permissions, since a payer encrypts to a bank, and forward secrecy would contradict reading the retained history. |
+| D23 | After `publish-keys`, a stolen previous key stays in use for an hour. | **Not changed**; see [below](#d22-d23-d25-required-options). A cut-off replica cannot know of a revocation. |
+| D24 | A payer and a faulty replica can send plaintext or omit the regulator. | Both are now **reported**. [B869](bugs/b869-plaintext-is-not-reported.md) has the fix for a cut-off replica, and why no rule can stop a faulty one. |
+| D25 | A terminal key debits every account of its bank, and a narrowed key can confirm a guess. | **Not changed**; see [below](#d22-d23-d25-required-options). A repeat must get its first result also from a narrowed key, so an equal guess is told from a conflict; it needs the reference, the accounts, the amount and the text. |
 | D26 | Every local user can pay through the gateways of `testnet` and read the operator endpoints. The lab's keys are public. | **No leak.** `testnet` and the lab hold invented money, and `gateway` itself needs `--client-ca` or an explicit `--without-tls`. The operator endpoints are read-only, are on loopback, and name no account, terminal or remittance. |
+
+### D22, D23, D25: required options
+
+We built all three proposals, in 22 files. `init` refused a home with the bank's other keys unless it was on loopback, a replacement of published keys needed `--revoke` or `--routine`, and an enrolment needed a limit or `--all-accounts`.
+The commands' tests of D22 and D25 passed. We withdrew them, because each stops a command that the manual of 0.5.0 gives, and the last two also the reproduction scripts that use it.
+So they are possible, and the question is whether the default alone does harm, and whether they would prevent it.
+
+| | Does the default alone give a wrong result, a loss or a leak? | What the requirement would change |
+|---|---|---|
+| D22 | No. The keys have mode 600, and no replica, archive or endpoint reads or serves them. A leak needs an intruder with that user's rights. The manual's production step copies only `replica.key` into a new home. | The keys are exposed on the machine that runs `keygen`, which the operator chooses. Another directory of that machine has the same readers, and is the shortest way past the refusal. No command can put a file on another machine. |
+| D23 | No. A routine change leaks nothing. After a theft, terminals leave the stolen key within two minutes without any option, and the thief already reads every earlier remittance. `--revoke` saves those two minutes. | A script adds `--routine`, and is then as wrong after a theft. It would remind a person who types the command. Revoking by default would refuse running terminals' payments at each routine change, and end the promised hour. |
+| D25 | No. A key has no right until the admin signs its enrolment, and then exactly those that the command's help states, within that bank. | A script adds `--all-accounts`. No default can know a narrower range. It would stop a person who forgets a limit. |
+
+A person's omission is thus the only case that D23's and D25's requirements prevent, and it remains. `init` and `keygen` say which keys to move, which is no fix.
