@@ -14,9 +14,9 @@ Banks install 0.6.0 one at a time, so a fix that changes a block's result waits 
 | `replaces_slowing_leaders` | [K30](bugs/k30-bounded-slowdowns.md) | Each member's usual latency, and a back-off |
 | `archives_partial_segments` | [B804](bugs/b804-exclusion-deletes-intact-blocks.md) | None |
 | `tolerates_clock_spread` | [B887](bugs/b887-permitted-clocks-fail-leaders.md) | None |
-| `renews_reservations` | [B820](bugs/b820-unrenewed-reservation.md) | None |
+| `renews_reservations` | [B820](bugs/b820-unrenewed-reservation.md) | An open reservation's record in the other table |
 | `separates_lane_excess` | [B1022](bugs/b1022-one-lane-fills-quota.md) | One more key among each period's bytes by lane |
-| `confirms_first_time` | [K16](bugs/k16-wrong-majority-clocks.md) | None |
+| `confirms_first_time` | [K16](bugs/k16-wrong-majority-clocks.md), [B1702](bugs/b1702-b1703-unused-cluster.md) | None |
 
 The new state has snapshot items or tags of its own, which only a block of version 6 creates. So a snapshot of version 5 keeps its bytes.
 

@@ -2,13 +2,14 @@
 
 import datetime
 import hashlib
+import http.client
 import json
 import re
 
 import pytest
 from hub import Hub
 from iso_messages import ACCOUNT_MAP, format_pacs_004, format_pacs_008
-from local_cluster import create_cluster, run_cluster, wait_until
+from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
 from payment_lists import TODAY, pay_file, read_results, write_list
 from test_encryption import pay_text, read_rows
 from test_http_api import Api
@@ -265,3 +266,22 @@ def test_the_regulator_reads_while_a_quorum_names_it(network, tmp_path):
         )
     rows = read_rows(network.create_client(3, reading_key_file=key_path), "3-1")
     assert [row.remittance for row in rows] == [None, b"during", None]
+
+
+def test_a_replica_that_was_cut_off_orders_no_plaintext(tmp_path, monkeypatch):
+    """Replica 0 gets the request before it has executed the publications or the requirement."""
+    create_cluster(tmp_path / "cluster", is_encrypted=False)
+    with run_cluster(tmp_path / "cluster") as network:
+        api = Api(network)
+        monkeypatch.setenv("WULAN_REPLICA", "1")
+        with network.pause_replicas(0):
+            for bank in range(4):
+                admin_path = network.directory / f"bank-{bank}/admin.key"
+                network.run_command("admin", "publish-keys", key_path=admin_path)
+            network.submit_proposal(tmp_path, "require-encryption")
+            body = {"request": api.signer.sign_transfer("0-1", "1-1", 1, "A", "salary")}
+            connection = http.client.HTTPConnection(api.address, timeout=TEST_TIMEOUT_S)
+            connection.request("POST", "/v1/requests?timeout_ms=10000", json.dumps(body))
+        with connection.getresponse() as response:
+            result = json.load(response)
+        assert result["code"] in ("not_ready", "malformed"), result

@@ -132,14 +132,17 @@ impl Ledger {
     /// Refuses plaintext and outdated keys. Only the entry replica can: once a request is ordered,
     /// every member has stored it, whatever its outcome.
     ///
-    /// A state that `is_stale` may lack the activation, which follows the publication of keys.
+    /// A state that `is_stale` may lack the activation, which follows the publication of keys. If it
+    /// is older than a request's validity, it may lack that publication too.
     pub fn check_encryption(&self, request: &Request, is_stale: bool) -> Result<(), Refusal> {
         let (directory, operation) = (&self.state.totals.key_directory, &request.operation);
         if !directory.is_required() {
             let has_details =
                 !request.get_remittance().is_empty() || operation.get_content_tag().is_some();
             let has_keys = || directory.banks.iter().any(|slot| slot.current.is_some());
-            return if is_stale && has_details && has_keys() {
+            let age_us = request.id.created_at.saturating_sub(self.get_ledger_time());
+            let is_old = age_us > self.parameters.validity_after_us;
+            return if is_stale && has_details && (is_old || has_keys()) {
                 Err(Refusal::NotReady)
             } else {
                 Ok(())

@@ -88,7 +88,7 @@ struct UncommittedBlock {
 
 /// The replicated ledger, with a stack of uncommitted blocks. Reads see those blocks.
 pub struct Ledger {
-    parameters: Parameters,
+    pub(crate) parameters: Parameters,
     pub(crate) state: State,
     pub(crate) duplicates: DuplicateTable,
     pub(crate) page_cache: crate::execution_pages::PageCache,

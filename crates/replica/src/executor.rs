@@ -240,7 +240,7 @@ impl TentativeBlock {
         parameters: &Parameters,
     ) -> (ExecutedBlock, bool) {
         let Self { cut, batches, frontier, execution, tree, rows } = self;
-        state.clocks = frontier.clocks;
+        state.set_clocks(frontier.clocks);
         let time_step = frontier.time.ledger_time - state.ledger_time;
         state.begin_block(&cut, &batches, frontier.time);
         for batch in &batches {

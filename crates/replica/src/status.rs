@@ -145,6 +145,7 @@ pub struct ReplicaStatus {
     pub rollback_count: u64,
     pub pending_request_count: usize,
     pub plaintext: Option<crate::PlaintextReport>,
+    pub omitted_regulator: Option<crate::PlaintextReport>,
     pub members: Vec<MemberStatus>,
 }
 

@@ -66,7 +66,7 @@ pub enum AdminCommand {
         #[command(flatten)]
         submission: SubmissionArguments,
     },
-    /// List the bank's terminals or accounts, or the debit caps that it may read; trusts one replica
+    /// List the bank's terminals or accounts, or the debit caps that it may read
     List(ListArguments),
     /// Announce that the bank's replica moves
     SetAddresses {

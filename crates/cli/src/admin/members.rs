@@ -220,6 +220,12 @@ pub async fn wait_for_change(
             };
             _ = tokio::time::timeout(PARTICIPANTS_TIMEOUT, change).await;
         }
+        Operation::Consortium(request)
+            if matches!(request.proposal.action, ConsortiumAction::RequireEncryption) =>
+        {
+            printer.print_note("waiting until every replica refuses plaintext");
+            terminal.client.wait_for_required_encryption().await;
+        }
         Operation::Consortium(request) if let Some(replacement) = request.get_key_replacement() => {
             let is_confirmed = confirm_replacement(terminal, arguments, replacement, printer).await;
             // The operation is final, but a script must not install a replica's keys yet.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::time::Duration;
 
-use futures_util::future::BoxFuture;
+use futures_util::future::{BoxFuture, join_all};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, timeout_at};
@@ -72,6 +72,25 @@ impl Client {
             queries.push(ask_replica(replica, POLL_DELAY));
         }
         Err(ClientError::Timeout)
+    }
+
+    /// Returns once no correct replica admits a new plaintext request. Call it after the receipt of
+    /// the requirement. A replica that lacks it admits only requests within a validity of its state.
+    pub async fn wait_for_required_encryption(&self) {
+        let wait_for_replica = |replica| async move {
+            while !matches!(
+                self.send_query_to(QueryKind::KeyDirectory, Some(replica)).await,
+                Ok(QueryAnswer::KeyDirectory(directory)) if directory.is_required()
+            ) {
+                tokio::time::sleep(POLL_DELAY).await;
+            }
+        };
+        let parameters = &self.0.cluster.get_genesis().parameters;
+        let limit =
+            Duration::from_micros(parameters.validity_after_us + parameters.validity_before_us);
+        let waits =
+            self.0.cluster.get_committee().get_ids().map(wait_for_replica).collect::<Vec<_>>();
+        _ = tokio::time::timeout(limit, join_all(waits)).await;
     }
 
     /// Returns whether [`Self::read_key_directory`] would return without waiting.

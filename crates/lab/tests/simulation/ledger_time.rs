@@ -212,20 +212,19 @@ fn first_request_is_not_back_dated_under_version_5_with_a_member_down() {
     assert!(lag_us <= SECOND, "lag_us: {lag_us}");
 }
 
-/// Known issue: `journal/bugs/b1702-b1703-unused-cluster.md`.
 #[test]
-#[should_panic(expected = "the lane is still closed")]
 fn lane_reopens_before_the_first_request() {
     let mut plan = create_phased_plan(4, &[(20 * SECOND, 0.0), (SECOND, 50.0)]);
     plan.skips_startup = true;
     add_disruption(&mut plan, SECOND..3 * SECOND, create_fault(FaultKind::Equivocate, &[3]));
-    let mut problem = None;
+    let (mut problem, mut was_closed) = (None, false);
     run_scripted_plan(&plan, |transit| {
         if transit.time < 19 * SECOND {
             problem = (transit.get_status)(3).and_then(|status| status.problem);
+            was_closed |= problem == Some(Problem::LaneClosed);
         }
     });
-    assert_ne!(problem, Some(Problem::LaneClosed), "the lane is still closed");
+    assert_eq!((was_closed, problem), (true, None));
 }
 
 #[test]

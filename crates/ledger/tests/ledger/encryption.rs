@@ -110,6 +110,7 @@ impl Fixture {
 #[test]
 fn stale_state_admits_no_plaintext_once_a_bank_has_keys() {
     let mut fixture = Fixture::new();
+    fixture.commit_requests(&[]);
     let check_remittance = |fixture: &Fixture, remittance: &[u8]| {
         let transfer = create_transfer((0, 0), (1, 0), 1);
         let request = fixture.sign_with_remittance(TERMINAL, transfer, remittance);
@@ -119,6 +120,20 @@ fn stale_state_admits_no_plaintext_once_a_bank_has_keys() {
     fixture.publish_keys(2, create_keys(1, 1), false);
     assert_eq!(check_remittance(&fixture, b"rent"), Err(Refusal::NotReady));
     assert_eq!(check_remittance(&fixture, b""), Ok(()));
+}
+
+#[test]
+fn stale_state_admits_no_plaintext_that_is_newer_by_a_validity() {
+    let (mut fixture, transfer) = (Fixture::new(), create_transfer((0, 0), (1, 0), 1));
+    fixture.execute_signed(TERMINAL, transfer.clone(), &[]);
+    let limit =
+        fixture.ledger.get_ledger_time() + fixture.cluster.genesis.parameters.validity_after_us;
+    let results = [(limit, true), (limit + 1, true), (limit + 1, false)].map(|(time, is_stale)| {
+        fixture.time = time;
+        let request = fixture.sign_with_remittance(TERMINAL, transfer.clone(), b"rent");
+        fixture.ledger.check_encryption(&request, is_stale)
+    });
+    assert_eq!(results, [Ok(()), Err(Refusal::NotReady), Ok(())]);
 }
 
 #[test]
@@ -279,4 +294,13 @@ fn a_retry_under_another_key_moves_nothing_and_is_no_conflict() {
             Rejected(Rejection::ReferenceConflict)
         );
     }
+}
+
+/// What remains of B869: a faulty replica orders what no correct one admits.
+#[test]
+#[should_panic(expected = "the plaintext payment has settled")]
+fn an_ordered_plaintext_payment_does_not_settle() {
+    let transfer = create_transfer((0, 0), (1, 0), 1);
+    let outcome = Fixture::with_encryption().execute_signed(TERMINAL, transfer, b"rent");
+    assert_ne!(outcome, Outcome::Settled, "the plaintext payment has settled");
 }

@@ -63,6 +63,7 @@ impl NodeStatus {
     /// `member_notes` and `summary`.
     pub fn remove_new_values(&mut self) {
         self.warnings.remove(&Warning::PlaintextOrdered);
+        self.warnings.remove(&Warning::RegulatorOmitted);
         for health in &mut self.replica.member_health {
             if *health == MemberHealth::LinkBroken {
                 *health = MemberHealth::Silent;

@@ -15,7 +15,8 @@ use wulan_types::{
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
 use super::summary::describe_health;
 use super::warnings::{
-    WARNING_SAMPLE_COUNT, Warning, describe_plaintext, list_warnings, measure_uplink_queue,
+    WARNING_SAMPLE_COUNT, Warning, describe_omitted_regulator, describe_plaintext, list_warnings,
+    measure_uplink_queue,
 };
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
@@ -152,6 +153,7 @@ impl StatusSource {
             )
             .into_iter()
             .chain(replica.plaintext.map(describe_plaintext))
+            .chain(replica.omitted_regulator.map(describe_omitted_regulator))
             .collect(),
             member_notes: Vec::new(),
             is_isolated,

@@ -25,6 +25,7 @@ pub enum Warning {
     SlowDisk,
     HighLatency,
     PlaintextOrdered,
+    RegulatorOmitted,
 }
 
 /// Returns how long a batch waits on most links. The queue to a silent member says nothing of the uplink,
@@ -43,6 +44,14 @@ pub(super) fn describe_plaintext(report: PlaintextReport) -> (Warning, String) {
         "requests were ordered in plaintext although encryption is required: {request_count}, the latest in block {height}"
     );
     (Warning::PlaintextOrdered, text)
+}
+
+pub(super) fn describe_omitted_regulator(report: PlaintextReport) -> (Warning, String) {
+    let PlaintextReport { request_count, height, .. } = report;
+    let text = format!(
+        "requests were ordered with a remittance that is not encrypted to the regulator: {request_count}, the latest in block {height}"
+    );
+    (Warning::RegulatorOmitted, text)
 }
 
 /// A long `current_queue_us` counts at once, before members begin to look unhealthy.

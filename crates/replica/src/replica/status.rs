@@ -168,7 +168,8 @@ impl Replica {
             view_change_count: self.view_change_count,
             rollback_count: self.executor.rollback_count,
             pending_request_count: self.terminal_service.get_pending_count(),
-            plaintext: self.plaintext_report,
+            plaintext: self.encryption_reports.plaintext,
+            omitted_regulator: self.encryption_reports.omitted_regulator,
             members: members.collect(),
         }
     }

@@ -7,3 +7,4 @@ mod plaintext;
 
 pub use directory::*;
 pub use envelope::*;
+pub use plaintext::*;
