@@ -38,6 +38,8 @@ fn neither_a_step_nor_a_snapshot_waits_for_the_whole_backlog() {
 fn log_waits_while_the_segment_writer_is_blocked() {
     // The limit is 32 files of 1 MiB. Their real lengths depend on the groups that the writer forms.
     const MAX_FILE_COUNT: usize = 36;
+    // A file rolls over at twice its size at the latest, after a group of 1 MiB and one record.
+    const MAX_FILE_BYTES: u64 = 4 << 20;
     const QUEUED_BYTES: u64 = 16 << 20;
     let (directory, chain) = (tempfile::tempdir().unwrap(), Chain::new(100_000));
     let disk = crate::blocking_disk::BlockingDisk::new("segments");
@@ -60,8 +62,10 @@ fn log_waits_while_the_segment_writer_is_blocked() {
         height += 1;
         harness.log.append(chain.create_records(height..=height));
         std::thread::sleep(Duration::from_millis(1));
-        let file_count = find_files(directory.path(), "log").len();
-        assert!(file_count <= MAX_FILE_COUNT, "file_count {file_count} at height {height}");
+        let paths = find_files(directory.path(), "log");
+        assert!(paths.len() <= MAX_FILE_COUNT, "{} files at height {height}", paths.len());
+        let max_length = paths.iter().flat_map(|own| own.metadata()).map(|own| own.len()).max();
+        assert!(max_length < Some(MAX_FILE_BYTES), "{max_length:?} bytes at height {height}");
     }
     drop(guard);
     wait_until(|| harness.store.get_statistics().queued_bytes == 0);

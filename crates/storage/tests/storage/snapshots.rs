@@ -242,15 +242,14 @@ fn start_reads_only_the_prefix_of_a_chunk_until_damage_is_reported() {
         if reports_damage {
             harness.store.report_chunk_damage();
         }
-        // The scrub of an open store may report the damage itself, also during the first start.
+        // The scrub of an open store may report the damage itself. A mere replay starts none.
         drop(harness);
         let path = directory.path().join("snapshots/000000000020/000000.chunk");
         let mut contents = std::fs::read(&path).unwrap();
         let offset = contents.windows(6).position(|window| window == marker.as_bytes()).unwrap();
         contents[offset] ^= 1;
         std::fs::write(path, contents).unwrap();
-        let start_count = if expected_height == 20 { 1 } else { 2 };
-        for _ in 0..start_count {
+        for _ in 0..2 {
             assert_eq!(recover_directory(directory.path()).snapshot_height, Some(expected_height));
         }
     }
