@@ -3,6 +3,8 @@
 import shutil
 import signal
 
+import pytest
+
 from .cluster import Cluster, flip_byte
 
 
@@ -41,8 +43,9 @@ def test_outage_of_an_attesting_archive_lowers_the_margin_before_any_pruning(tmp
         cluster.wait_for_full_margin()
 
 
-def test_only_archive_of_waived_blocks_has_no_margin(tmp_path):
-    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+@pytest.mark.parametrize("replication", ["full", "coded"])
+def test_only_archive_of_waived_blocks_has_no_margin(tmp_path, replication):
+    with Cluster(tmp_path, 4, f"fixed:pbft:{replication}") as cluster:
         cluster.start_replicas(cluster.members)
         cluster.start_archives([0])
         height = cluster.pay_transfers(1, 0, 1, 1_000)
@@ -56,6 +59,10 @@ def test_only_archive_of_waived_blocks_has_no_margin(tmp_path):
 
         cluster.wait_until("only its margin is 0", lambda: has_margins([0, 1, 1, 1]))
         cluster.start_archives([1])
+        if replication == "coded":
+            # Each has one shard, and a remittance needs two.
+            cluster.pay_until("both margins are 0", lambda: has_margins([0, 0, 1, 1]))
+            return
         cluster.pay_until("the margin is f", lambda: has_margins([1, 1, 1, 1]))
 
 

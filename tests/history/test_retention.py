@@ -120,7 +120,14 @@ def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path
             lambda: cluster.get_archive_status(0)["heights_without_share"],
         )
         cluster.pay_transfers(1, 0, 3, 100)
-        cluster.wait_for_full_margin()
+
+        def is_restored():
+            statuses = list(map(cluster.get_status, cluster.members))
+            # Member 1 has one of only two archives of coded blocks, so it has no margin.
+            margins = [own["fault_margin"] for own in statuses[1:]]
+            return margins == [0, 1, 1] and statuses[0]["member_health"] == ["healthy"] * 4
+
+        cluster.wait_until("all members are healthy", is_restored)
         assert len(cluster.read_remittances(0, "oldest")) >= 3
 
 

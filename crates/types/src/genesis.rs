@@ -61,6 +61,17 @@ impl Policy {
     /// The policy of a cluster whose genesis was created without naming one.
     pub const DEFAULT: Self = Self::Learned;
 
+    /// Returns whether the policy replicates every batch in full, unless a quorum pins another mode.
+    pub fn has_full_replication(self) -> bool {
+        matches!(
+            self,
+            Self::Fixed(_)
+                | Self::WaitingZyzzyva
+                | Self::FixedWith(_, Replication::Full)
+                | Self::WaitingZyzzyvaWith(Replication::Full)
+        )
+    }
+
     /// Returns whether the policy always runs one protocol.
     pub fn is_fixed(self) -> bool {
         !matches!(self, Self::Learned | Self::Model | Self::Forest | Self::Rotate)

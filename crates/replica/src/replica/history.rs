@@ -1,7 +1,7 @@
 //! Connects the history to the replicated state, the lanes and the status.
 
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Height, HeightRange, ReplicaId, Threshold};
+use wulan_types::{Height, HeightRange, ReplicaId, Replication, Threshold, get_data_shard_count};
 
 use crate::{HistoryStatus, MemberHealth, Replica, ReplicaState};
 
@@ -89,16 +89,23 @@ impl Replica {
         self.executor.state.history.get_watermark() > self.snapshots.get_height() + 1
     }
 
-    /// Counts the healthy peers with an archive, if the own one has blocks that were pruned under a
-    /// waiver. Only archives copy those. A member without such blocks keeps its margin.
+    /// Counts the healthy peers' archives that may be lost too, if the own one has blocks that were
+    /// pruned under a waiver. Only archives copy those. A member without such blocks keeps its margin.
     pub(super) fn count_other_archives(&self, member_health: &[MemberHealth]) -> Option<i64> {
         let (context, state) = (&self.context, &self.executor.state.history);
         let is_copy = |&id: &ReplicaId| {
             state.has_archive(id)
                 && member_health.get(usize::from(id)) == Some(&MemberHealth::Healthy)
         };
-        (state.has_waived_height(&context.environment.archived_heights))
-            .then(|| context.keyring.get_peers().filter(is_copy).count() as i64)
+        // The state does not record the mode of pruned blocks, and an archive has one shard of a coded one.
+        let is_always_full = context.genesis.parameters.policy.has_full_replication()
+            && self.executor.state.configuration.replication == Replication::Full;
+        let shard_count = get_data_shard_count(context.get_committee().get_size());
+        let required_count = if is_always_full { 1 } else { shard_count };
+        (state.has_waived_height(&context.environment.archived_heights)).then(|| {
+            let archive_count = 1 + context.keyring.get_peers().filter(is_copy).count();
+            archive_count.saturating_sub(required_count) as i64
+        })
     }
 
     pub(super) fn create_history_status(&self) -> HistoryStatus {
