@@ -28,6 +28,9 @@ A correct member's archive then has the header. It is false only if 0.5.0 had de
 
 **Cost and limits.** One block from each peer for each such segment. A liar with retired keys can prevent the copy by another header, as it could not be told from the one correct archive beside a liar and a deceived one.
 
-**What remains.** A signer that still has its key vouches for the header too, and the archive does not count it, unlike the fill and the client.
-If all signers have retired, no fix is possible: at most f archives may all be faulty and hold those keys, so a segment that only they have cannot be told from a forgery.
+**Signers count too.** A signer that still has its key vouches for the header, as in the fill and the client. The archive now counts the union of those and the members that serve it, each by the key of its connection, so a member that does both counts once.
+`one_archive_and_another_current_signer_vouch_for_a_segment_below_a_gap` shows both cases.
+
+**What remains.** Only the certificates of a segment's last header count, and not those of its descendants.
+If at most f members vouch for a header or its descendants, no fix is possible: they may all be faulty and hold the retired keys, so the segment cannot be told from a forgery.
 `restore_copies_a_real_segment_below_a_gap_and_a_key_change_from_one_archive` is expected to fail.

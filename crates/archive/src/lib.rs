@@ -23,7 +23,7 @@ pub use archiver::{ArchiveProcess, Member};
 pub use assembly::{LocalHistory, RemittanceCollector};
 pub use config::ArchiveConfig;
 pub use legacy::LegacyArchiveReader;
-pub use reader::{ArchiveReader, SegmentCatalog};
+pub use reader::{ArchiveReader, PeerCatalog, SegmentCatalog};
 pub use remote::{
     ARCHIVE_PROTOCOL, LocalArchive, connect_to_peers, forward_peer, read_peer_access,
 };

@@ -11,7 +11,9 @@ use parking_lot::Mutex;
 use wulan_storage::history::{
     BlockMatches, HistoryReader, IndexKey, ReadError, Segment, SegmentReader, SegmentSource,
 };
-use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
+use wulan_types::{
+    Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, ReplicaId, Request,
+};
 
 use crate::Heights;
 use crate::read_ahead::ReadAheadCache;
@@ -36,6 +38,9 @@ pub trait SegmentCatalog: Send + Sync {
 
     fn open_source(&self, segment: Segment) -> Arc<dyn SegmentSource>;
 }
+
+/// Another member's archive, and the member whose key authenticates it.
+pub type PeerCatalog = (ReplicaId, Arc<dyn SegmentCatalog>);
 
 /// A height that no segment has is [`ReadError::Pruned`].
 pub struct ArchiveReader {

@@ -53,7 +53,7 @@ pub use process::{
     TerminationSignals, exit_on_signals, flush_log, log_exit_as_json, raise_file_limit,
     start_logging,
 };
-pub use run::run_node;
+pub use run::{mark_directory_as_copy, run_node};
 pub use status::{NodeStatus, fetch_status};
 pub use terminals::SessionRegistry;
 pub use verifier::MemberWork;

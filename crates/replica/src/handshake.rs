@@ -8,6 +8,9 @@
 //! After that timeout the lane runs, since a second batch cannot fork the ledger. A second vote
 //! can, so while the others commit without it, the replica votes only in epochs that were decided
 //! after its start.
+//!
+//! A directory that is known to be a copy gets no such timeout. It rejoins if the peers can order
+//! that, and otherwise needs the answers of all.
 
 use wulan_types::{
     Author, Digest, Epoch, Generations, Height, IntervalLimit, MILLISECOND, Micros, Recipients,
@@ -35,6 +38,8 @@ struct Claims {
 }
 
 pub(crate) struct Handshake {
+    /// Whether the data directory is a copy, which may be old or current.
+    pub is_copy: bool,
     nonce: Digest,
     answers: Tally<Claims>,
     /// The keys that the links accept. A key whose replacement is executed but not certified must
@@ -53,9 +58,18 @@ pub(crate) struct Handshake {
     request_limit: IntervalLimit,
 }
 
+fn has_voting_quorum(context: &Context) -> bool {
+    let voters = context.keyring.get_peers().filter(|&peer| {
+        context.is_peer_live(peer)
+            && context.peers.get_peer(peer).progress.state == ReplicaState::Voting
+    });
+    voters.count() >= context.get_committee().get_threshold(Threshold::Liveness)
+}
+
 impl Handshake {
     pub fn new(nonce: Digest, replica_count: usize) -> Self {
         Self {
+            is_copy: false,
             nonce,
             answers: Tally::default(),
             link_generations: Generations::new(replica_count),
@@ -167,8 +181,13 @@ impl Handshake {
         let has_caught_up = executed_height >= self.proven_height
             || context.now >= self.progress.1 + CATCH_UP_TIMEOUT;
         let was_complete = self.is_complete;
-        self.is_complete |=
-            has_caught_up && (has_all_answers || context.now >= answered_at + ANSWER_TIMEOUT);
+        let has_timed_out = context.now >= answered_at + ANSWER_TIMEOUT;
+        self.is_complete |= has_caught_up
+            && match self.is_copy {
+                // Meanwhile the peers have reported whether they vote.
+                true => has_all_answers && has_timed_out,
+                false => has_all_answers || has_timed_out,
+            };
         if self.is_complete && (has_all_answers || self.is_vote_needed(context)) {
             self.first_voting_epoch = 0;
         }
@@ -178,12 +197,12 @@ impl Handshake {
     /// Returns whether the peers cannot commit without this replica. A liar can claim to vote, so a
     /// stall counts too.
     fn is_vote_needed(&self, context: &Context) -> bool {
-        let voters = context.keyring.get_peers().filter(|&peer| {
-            context.is_peer_live(peer)
-                && context.peers.get_peer(peer).progress.state == ReplicaState::Voting
-        });
-        voters.count() < context.get_committee().get_threshold(Threshold::Liveness)
-            || context.now >= self.progress.1 + STALL_TIMEOUT
+        !has_voting_quorum(context) || context.now >= self.progress.1 + STALL_TIMEOUT
+    }
+
+    /// Returns whether the directory is a copy whose rejoin the peers can order.
+    pub fn should_rejoin(&self, context: &Context) -> bool {
+        self.is_copy && !self.is_complete && self.has_quorum() && has_voting_quorum(context)
     }
 
     /// Ends the wait, because a rejoin has made the disk's past irrelevant.

@@ -26,6 +26,8 @@ pub(crate) struct Membership {
     pub handshake: Handshake,
     nonce: Digest,
     is_rejoining: bool,
+    /// Whether the log records the rejoin. That of a copy ends with the process, unless a loss is proven.
+    is_rejoin_logged: bool,
     /// Whether this process has completed a rejoin, which voids all earlier statements.
     has_rejoined: bool,
     /// Whether the executed state has this replica's signing key.
@@ -55,6 +57,7 @@ impl Membership {
             handshake: Handshake::new(nonce, replica_count),
             nonce,
             is_rejoining: false,
+            is_rejoin_logged: false,
             has_rejoined: false,
             has_current_key: true,
             retired_voting_epochs: None,
@@ -112,15 +115,24 @@ impl Membership {
     }
 
     pub fn restore_rejoin_state(&mut self, is_rejoining: bool) {
-        self.is_rejoining = is_rejoining;
+        (self.is_rejoining, self.is_rejoin_logged) = (is_rejoining, is_rejoining);
     }
 
     /// Records that the disk is incomplete. The record precedes all fetched data, which would
     /// otherwise make the disk look complete at the next start.
     pub fn begin_rejoin(&mut self, context: &mut Context, cause: &str) {
-        if !std::mem::replace(&mut self.is_rejoining, true) {
+        self.is_rejoining = true;
+        if !std::mem::replace(&mut self.is_rejoin_logged, true) {
             tracing::warn!(cause, "the disk lacks signed statements; rejoining");
             context.append_record(Record::RejoinState { is_rejoining: true });
+        }
+    }
+
+    /// Begins the rejoin of a copied directory, once the peers can order it.
+    pub fn check_copy(&mut self, context: &Context) {
+        if !self.is_rejoining && self.handshake.should_rejoin(context) {
+            tracing::warn!("the data directory is a copy; rejoining");
+            self.is_rejoining = true;
         }
     }
 
@@ -137,7 +149,7 @@ impl Membership {
     /// Begins a rejoin if this replica has signed `header` and does not know it.
     pub fn check_batch(&mut self, context: &mut Context, header: &Signed<BatchHeader>) {
         if header.signer == context.keyring.own_id
-            && !self.is_rejoining
+            && !self.is_rejoin_logged
             && self.is_unknown_batch(&header.value)
             && context.keyring.verify_own(header)
         {
@@ -205,7 +217,7 @@ impl Membership {
     ) {
         let signer = context.keyring.own_id;
         if certificate.header.height > state.height
-            && !(self.is_rejoining || self.has_rejoined)
+            && !(self.is_rejoin_logged || self.has_rejoined)
             && let Some(&(_, signature)) =
                 certificate.signatures.iter().find(|(id, _)| *id == signer)
             && epochs.find_masking_vote(signer, &certificate.header).is_none()
@@ -224,7 +236,7 @@ impl Membership {
             tracing::info!(first_voting_epoch = member.first_voting_epoch, "rejoined");
             self.rejoin_record_count =
                 context.append_record(Record::RejoinState { is_rejoining: false });
-            (self.is_rejoining, self.has_rejoined) = (false, true);
+            (self.is_rejoining, self.is_rejoin_logged, self.has_rejoined) = (false, false, true);
             self.handshake.mark_complete();
             self.filled_height = 0;
             self.signed_position = position;

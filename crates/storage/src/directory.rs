@@ -17,6 +17,7 @@ use crate::history::{
 use crate::layout::Layout;
 use crate::log::scan_certified_heights;
 use crate::manifest::Manifest;
+use crate::restorations::{Restoration, read_restorations};
 use crate::snapshots::{ChunkStore, list_chain_states, read_chain_state};
 
 /// The blocks that a data directory had when it was opened. It follows them into new segments.
@@ -117,6 +118,10 @@ impl HistoryDirectory {
     /// Describes a loss of synced records after the latest snapshot. Later blocks may have existed.
     pub fn get_log_damage(&self) -> Option<&str> {
         self.log_damage.as_deref()
+    }
+
+    pub fn list_restorations(&self) -> io::Result<Vec<Restoration>> {
+        read_restorations(&self.layout)
     }
 
     /// Lists the heights that no file has, and the damage that reads have found.

@@ -74,6 +74,10 @@ impl Layout {
         self.root.join("votes")
     }
 
+    pub fn get_restorations_path(&self) -> PathBuf {
+        self.root.join("restorations")
+    }
+
     pub fn get_log_subdirectory(&self, file: LogFileId) -> PathBuf {
         self.get_log_directory().join(format!("{:08}", file / LOG_DIRECTORY_SIZE))
     }

@@ -15,6 +15,7 @@ mod log;
 mod log_damage;
 mod maintenance;
 mod manifest;
+mod restorations;
 mod snapshots;
 mod space;
 mod statistics;
@@ -25,6 +26,7 @@ pub use config::StorageConfig;
 pub use directory::HistoryDirectory;
 pub use error::StorageError;
 pub use log::{Log, Recovery, ReplaySummary, SteppedLog};
+pub use restorations::Restoration;
 pub use snapshots::{
     CheckpointStore, SnapshotLeases, SnapshotStore, adopt_chain_state, verify_chain_state,
 };

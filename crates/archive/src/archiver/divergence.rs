@@ -38,11 +38,32 @@ impl Archiver {
 
     /// The replica may attest the heights up to the last sealed one only after this.
     pub(super) fn compare_with_ledger(&self, local: &LocalHistory) {
+        self.check_restorations(local);
         self.compare_latest_header(local);
         let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
         let compared_height = &mut self.state.lock().compared_height;
         *compared_height =
             (*compared_height).max(sealed_height).max(local.watermark.saturating_sub(1));
+    }
+
+    /// Disputes what the archive had above a restored copy, unless the data directory has its last block.
+    fn check_restorations(&self, local: &LocalHistory) {
+        let sealed_height = local.sealed_segments.last().map_or(0, |segment| segment.last_height);
+        let comparable = local.watermark.saturating_sub(1)..=sealed_height;
+        let is_disputed =
+            |height| self.state.lock().inventory.list_unresolved_heights().contains(&height);
+        let last_height = self.state.lock().inventory.get_last_height();
+        if comparable.contains(&last_height) || is_disputed(last_height) {
+            return;
+        }
+        let cluster_id = self.member.get_identity().cluster_id;
+        let find_heights =
+            || self.store.find_restoration_dispute(cluster_id, &local.restorations, &comparable);
+        if let Ok(Some(heights)) = find_heights().or_else(|_| find_heights())
+            && !is_disputed(*heights.end())
+        {
+            self.record_dispute(&create_set(*heights.start()..=MAX_HEIGHT));
+        }
     }
 
     /// Compares the highest header that both have, which covers all earlier ones. Without one, only

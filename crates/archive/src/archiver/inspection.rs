@@ -15,10 +15,10 @@ use wulan_types::{CertifiedChange, Digest, Height};
 use super::Archiver;
 use super::state::{create_set, subtract_heights};
 use super::watched_source::WatchedSource;
-use crate::SegmentCatalog;
 use crate::assembly::{Assembler, RemittanceCollector, lacks_partial_payloads};
 use crate::remote::Service;
-use crate::store::{Completeness, SEGMENT_FILES};
+use crate::store::{Completeness, Levels, SEGMENT_FILES};
+use crate::{HeightSet, SegmentCatalog};
 
 pub(super) struct Inspection {
     /// `None` if blocks or shares are lost, or if the blocks are not proven.
@@ -31,26 +31,27 @@ pub(super) struct Inspection {
 /// What the files of a segment show without the other segments.
 struct Verification {
     report: SegmentReport,
-    has_remittances: bool,
+    heights_without_remittances: HeightSet,
     /// Whether the last block has a certificate that no holder of retired keys can make.
     has_unforgeable_end: bool,
     lacks_payloads: bool,
     unreadable_files: BTreeSet<SegmentFile>,
 }
 
-/// Returns whether proofs of inconsistency account for all that `incomplete_blocks` lack.
-fn has_remittances(
+/// Lists the `incomplete_blocks` that lack more than the file of remittances has.
+fn list_heights_without_remittances(
     reader: &SegmentReader,
     incomplete_blocks: Vec<(Height, RemittanceCollector)>,
-) -> Result<bool, ReadError> {
+) -> Result<HeightSet, ReadError> {
     reader.read_description(SegmentFile::Remittances)?;
+    let mut heights = HeightSet::new();
     for (height, mut remittances) in incomplete_blocks {
         remittances.add_remittances(reader.read_remittances(height)?);
         if remittances.count_missing_requests() > 0 {
-            return Ok(false);
+            heights.insert(height..=height);
         }
     }
-    Ok(true)
+    Ok(heights)
 }
 
 impl Archiver {
@@ -82,6 +83,9 @@ impl Archiver {
         let (cluster_id, depth) = (identity.cluster_id, VerificationDepth::Signatures(committee));
         let mut report =
             verify_segment_with(source.clone(), cluster_id, segment, depth, &mut visit_block)?;
+        // A change of an abandoned chain has a valid certificate too.
+        let disputed = self.state.lock().inventory.list_unresolved_heights();
+        changes.retain(|own| !disputed.contains(&own.certificate.header.height));
         // The certificates after a key change that was unknown have failed.
         if let Some(extension) = history.create_extension(&changes) {
             self.adopt_archived_changes(&extension)?;
@@ -91,15 +95,16 @@ impl Archiver {
             report.damaged_files.insert(SegmentFile::Share, format!("it is member {member}'s"));
         }
         let reader = self.open_segment(source.clone(), segment);
-        let has_remittances = has_remittances(&reader, incomplete_blocks).unwrap_or_else(|error| {
+        let lacking = list_heights_without_remittances(&reader, incomplete_blocks);
+        let heights_without_remittances = lacking.unwrap_or_else(|error| {
             report.damaged_files.entry(SegmentFile::Remittances).or_insert(error.to_string());
-            false
+            HeightSet::new()
         });
         let mut unreadable_files = source.list_unreadable_files();
         unreadable_files.retain(|file| report.damaged_files.contains_key(file));
         Ok(Verification {
             report,
-            has_remittances,
+            heights_without_remittances,
             has_unforgeable_end,
             lacks_payloads,
             unreadable_files,
@@ -130,7 +135,7 @@ impl Archiver {
         }
         let Verification {
             mut report,
-            has_remittances,
+            heights_without_remittances,
             has_unforgeable_end,
             lacks_payloads,
             unreadable_files,
@@ -158,22 +163,39 @@ impl Archiver {
         let is_lost = !is_trusted || SegmentFile::REQUIRED.into_iter().any(is_damaged);
         // Once a block is pruned, its `partial` payloads may exist nowhere.
         let is_retained = (1..=segment.last_height).contains(&self.state.lock().watermark);
-        let completeness = (!is_lost).then(|| {
-            if !report.missing_shares.is_empty() || (lacks_payloads && is_retained) {
-                Completeness::Blocks
-            } else if !has_remittances || is_damaged(SegmentFile::Remittances) {
-                Completeness::Share
-            } else {
-                Completeness::Remittances
+        let segment_level = if lacks_payloads && is_retained {
+            Completeness::Blocks
+        } else if is_damaged(SegmentFile::Remittances) {
+            Completeness::Share
+        } else {
+            Completeness::Remittances
+        };
+        // A quorum may exclude the heights that lack a share, and the others must then be attested.
+        let mut levels = Levels::new();
+        if !is_lost {
+            levels.insert(heights.clone(), segment_level);
+            for (lacking, level) in [
+                (&heights_without_remittances, Completeness::Share.min(segment_level)),
+                (&report.missing_shares, Completeness::Blocks),
+            ] {
+                let runs = lacking & &create_set(heights.clone());
+                levels.extend(runs.into_iter().map(|run| (run, level)));
             }
-        });
+        }
+        let completeness = levels.iter().map(|(_, &level)| level).min();
         self.confirm_identity()?;
-        if !report.damaged_files.is_empty() {
+        // The blocks are written last, and a height is recorded only after that.
+        let is_interrupted = is_damaged(SegmentFile::Blocks)
+            && !self.state.lock().may_have_heights(&heights)
+            && self.store.count_files(segment) < SEGMENT_FILES.len();
+        if is_interrupted {
+            tracing::info!(?heights, "the upload of a segment was interrupted");
+        } else if !report.damaged_files.is_empty() {
             tracing::warn!(?heights, files = ?report.damaged_files, "an archived segment is damaged");
         } else if is_lost {
             tracing::warn!(?heights, "no later block proves an archived segment");
         }
-        self.record_inspection(segment, completeness);
+        self.record_inspection(segment, levels);
         let mut state = self.state.lock();
         if is_forged {
             state.record_forgery(heights);
@@ -204,9 +226,9 @@ impl Archiver {
         Ok(Inspection { completeness, damaged_files, unreadable_files })
     }
 
-    pub(super) fn record_inspection(&self, segment: Segment, completeness: Option<Completeness>) {
+    pub(super) fn record_inspection(&self, segment: Segment, levels: Levels) {
         let mut known = self.store.known_segments.lock();
-        let verified = known.record_inspection(segment, completeness);
+        let verified = known.record_inspection(segment, levels);
         self.state.lock().record_heights(segment.get_heights(), verified);
     }
 }

@@ -31,7 +31,7 @@ use crate::remote::{Server, Service};
 use crate::store::Inventory;
 use crate::{
     ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, Heights,
-    LegacyArchiveReader, LocalHistory, SegmentCatalog,
+    LegacyArchiveReader, LocalHistory, PeerCatalog,
 };
 
 const MONITOR_INTERVAL: Duration = Duration::from_secs(1);
@@ -55,7 +55,7 @@ pub trait Member: Send + Sync + 'static {
     fn read_key_history(&self) -> Result<KeyHistory>;
     /// Keeps the changes that only archived blocks have shown, for the next process.
     fn store_key_history(&self, history: &KeyHistory);
-    fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>>;
+    fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<PeerCatalog>>;
 }
 
 /// The threads of an archive. They run until the process ends, which is safe at any time.

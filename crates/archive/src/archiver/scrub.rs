@@ -83,8 +83,14 @@ impl Archiver {
     }
 
     pub(super) fn record_absence(&self, heights: Heights) {
-        tracing::warn!(?heights, "archived files are lost");
-        self.state.lock().record_heights(heights, Default::default());
+        let mut state = self.state.lock();
+        let damaged_count = state.counters.damaged_segment_count;
+        state.record_heights(heights.clone(), Default::default());
+        // The operator may delete the segments below `start_height`.
+        match *heights.end() < state.start_height {
+            true => state.counters.damaged_segment_count = damaged_count,
+            false => tracing::warn!(?heights, "archived files are lost"),
+        }
     }
 
     /// Checks that the files of some heights up to `last_height` exist. Returns the next lower height.

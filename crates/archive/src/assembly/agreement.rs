@@ -1,56 +1,51 @@
 //! Blocks below a gap that no later header proves, and whose signers have retired.
 //!
-//! Of f + 1 archives with the same header, one is a correct member's. An archive of release 0.5.0 may
-//! have accepted a forgery, so no other may contradict them, and such a header proves only its own
-//! segment. That segment becomes *inherited*.
+//! A member vouches for a header by serving it, or by a signature with a key that it still has. One
+//! of f + 1 such members is correct. An archive of release 0.5.0 may have accepted a forgery, so no
+//! other may contradict them, and such a header proves only its own segment. That segment becomes *inherited*.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use anyhow::Result;
 use wulan_storage::history::{HistoryReader, SegmentFile, SegmentReader};
-use wulan_types::{Digest, Height, Signable, Threshold};
+use wulan_types::{Digest, ReplicaSet, Signable, Threshold};
 
 use super::{AssembledSegment, Assembler};
 use crate::Heights;
 
 impl Assembler {
-    fn get_agreement_count(&self) -> usize {
-        self.key_history.get_committee().get_threshold(Threshold::ExecutionResult)
-    }
-
-    /// Returns the digest of the last header of `heights`, if the peers agree on it.
+    /// Returns the digest of the last header of `heights`, if f + 1 members vouch for it.
     pub fn find_agreed_digest(&mut self, heights: &Heights) -> Option<Digest> {
         // All archives of release 0.5.0 may have the same abandoned blocks.
         if self.disputed_heights.overlaps(heights) {
             return None;
         }
-        let (height, agreement_count) = (*heights.end(), self.get_agreement_count());
-        let committee = self.key_history.get_committee();
+        let (height, committee) = (*heights.end(), self.key_history.get_committee());
         *self.agreed_digests.entry(height).or_insert_with(|| {
-            let mut digests = Vec::new();
-            self.peers.find_claim(height, |reader| {
-                let (_, certificate) = reader.read_block(height)?;
-                if certificate.header.height == height && certificate.verify_signatures(committee) {
-                    digests.push(certificate.header.compute_digest(&committee.cluster_id));
-                }
-                Ok(None::<()>)
-            });
-            let is_agreed =
-                digests.len() >= agreement_count && digests.iter().all(|own| *own == digests[0]);
-            digests.pop().filter(|_| is_agreed)
+            let mut claims = self.peers.collect_claims(height, |own| Ok(own.read_block(height)?.1));
+            claims
+                .retain(|(_, own)| own.header.height == height && own.verify_signatures(committee));
+            let header = &claims.first()?.1.header;
+            let witnesses =
+                ReplicaSet::from_iter(claims.iter().flat_map(|(member, certificate)| {
+                    Vec::from(certificate.list_current_signers(committee))
+                        .into_iter()
+                        .chain([*member])
+                }));
+            let is_agreed = claims.iter().all(|(_, own)| own.header == *header)
+                && witnesses.get_count() >= committee.get_threshold(Threshold::ExecutionResult);
+            is_agreed.then(|| header.compute_digest(&committee.cluster_id))
         })
     }
 
-    /// Returns the longest prefix of `heights` that enough peers list in one segment, if they agree on it.
+    /// Returns the longest agreed prefix of `heights` that a peer lists in one segment.
     pub fn find_agreed_prefix(&mut self, heights: Heights) -> Option<Heights> {
-        let mut ends = Vec::<Height>::new();
-        self.peers.find_claim(*heights.start(), |reader| {
-            ends.push(*reader.get_heights().end().min(heights.end()));
-            Ok(None::<()>)
-        });
-        ends.sort_unstable();
-        let prefix = *heights.start()..=*ends.iter().nth_back(self.get_agreement_count() - 1)?;
-        self.find_agreed_digest(&prefix).map(|_| prefix)
+        let (first_height, last_height) = heights.into_inner();
+        let claims = self.peers.collect_claims(first_height, |own| Ok(*own.get_heights().end()));
+        let ends = BTreeSet::from_iter(claims.into_iter().map(|(_, end)| end.min(last_height)));
+        let mut prefixes = ends.into_iter().rev().map(|end| first_height..=end);
+        prefixes.find(|prefix| self.find_agreed_digest(prefix).is_some())
     }
 
     /// Like [`Self::assemble_segment`], from the agreed digest, unless a proof supersedes that.

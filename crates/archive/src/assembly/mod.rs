@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::Result;
+use wulan_storage::Restoration;
 use wulan_storage::history::{
     HistoryReader, MemorySource, ReadError, Segment, SegmentFile, SegmentReader, SegmentWriter,
     write_remittances,
@@ -39,6 +40,7 @@ pub struct LocalHistory {
     /// Ascending.
     pub sealed_segments: Arc<[Segment]>,
     pub readers: Vec<Arc<dyn HistoryReader>>,
+    pub restorations: Vec<Restoration>,
 }
 
 pub(crate) struct AssembledSegment {

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use wulan_storage::history::{HistoryReader, ReadError, SegmentFile, SegmentReader};
-use wulan_types::{Digest, Height};
+use wulan_types::{Digest, Height, ReplicaId};
 
 use super::timed_source::{Deadline, TimedSource};
-use crate::SegmentCatalog;
+use crate::{PeerCatalog, SegmentCatalog};
 
 /// A peer is used until it has taken this much longer than another, since a change of the peer
 /// discards what was read ahead.
@@ -16,6 +16,7 @@ const TURN_DURATION: Duration = Duration::from_secs(5);
 const MIN_FAILURE_COST: Duration = Duration::from_millis(1);
 
 struct Peer {
+    member: ReplicaId,
     catalog: Arc<dyn SegmentCatalog>,
     cluster_id: Digest,
     /// The argument and the result of the latest call of `find_segment`.
@@ -81,12 +82,9 @@ pub(crate) struct Peers {
 }
 
 impl Peers {
-    pub fn new(
-        catalogs: Vec<Arc<dyn SegmentCatalog>>,
-        cluster_id: Digest,
-        timeout: Duration,
-    ) -> Self {
-        let create_peer = |catalog| Peer {
+    pub fn new(catalogs: Vec<PeerCatalog>, cluster_id: Digest, timeout: Duration) -> Self {
+        let create_peer = |(member, catalog)| Peer {
+            member,
             catalog,
             cluster_id,
             lookup: None,
@@ -150,6 +148,21 @@ impl Peers {
         read: impl FnMut(&SegmentReader) -> Result<Option<T>, ReadError>,
     ) -> Option<T> {
         self.read_peers(height, false, read)
+    }
+
+    /// Applies `read` to every peer's segment with `height`, and returns each value with its member.
+    pub(super) fn collect_claims<T>(
+        &mut self,
+        height: Height,
+        read: impl Fn(&SegmentReader) -> Result<T, ReadError>,
+    ) -> Vec<(ReplicaId, T)> {
+        let read_claim = |peer: &mut Peer| {
+            let (value, _) = peer.read_segment(height, |reader| {
+                reader.get_heights().contains(&height).then(|| read(reader)).transpose()
+            })?;
+            Some((peer.member, value?))
+        };
+        self.peers.iter_mut().filter_map(read_claim).collect()
     }
 
     /// Returns where the segment with `height` ends at `sufficient_count` peers, or else at most.
@@ -239,7 +252,7 @@ mod tests {
         for reads_footer in [false, true] {
             let archive = SlowArchive::default();
             let mut peers =
-                Peers::new(vec![Arc::new(archive.clone())], Digest::default(), 5 * DELAY);
+                Peers::new(vec![(1, Arc::new(archive.clone()))], Digest::default(), 5 * DELAY);
             for height in 1..=100 {
                 match reads_footer {
                     true => peers.find_next_height(height),

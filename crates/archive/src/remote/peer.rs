@@ -13,7 +13,7 @@ use wulan_network::tls;
 use wulan_types::{Committee, Identity, KeyHistory, Keyring, ReplicaId, Signable, Signed};
 
 use super::client::{Client, Connector, RemoteCatalog};
-use crate::{LocalArchive, SegmentCatalog};
+use crate::{LocalArchive, PeerCatalog};
 
 /// The ALPN identifier with which an archive connects to another member's client port.
 pub const ARCHIVE_PROTOCOL: &[u8] = b"wulan-archive/1";
@@ -69,11 +69,11 @@ pub async fn forward_peer(
 }
 
 /// Returns the archives of the other members. Each connects when it is first read.
-pub fn connect_to_peers(history: &KeyHistory, keyring: &Keyring) -> Vec<Arc<dyn SegmentCatalog>> {
+pub fn connect_to_peers(history: &KeyHistory, keyring: &Keyring) -> Vec<PeerCatalog> {
     let peers = (0..).zip(history.get_identities()).filter(|&(id, _)| id != keyring.own_id);
-    let create_catalog = |(_, identity): (ReplicaId, &Identity)| {
+    let create_catalog = |(id, identity): (ReplicaId, &Identity)| {
         let connector = PeerConnector { identity: identity.clone(), keyring: keyring.clone() };
-        Arc::new(RemoteCatalog(Client::new(connector))) as _
+        (id, Arc::new(RemoteCatalog(Client::new(connector))) as _)
     };
     peers.map(create_catalog).collect()
 }

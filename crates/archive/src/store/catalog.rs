@@ -10,6 +10,8 @@ use wulan_types::Height;
 use super::{Completeness, MAX_SEGMENT_BLOCKS, create_segment};
 use crate::Heights;
 
+pub(crate) type Levels = RangeInclusiveMap<Height, Completeness>;
+
 const MAX_KNOWN_SEGMENTS: usize = 200_000;
 
 /// In the order of a reader's preference.
@@ -30,6 +32,8 @@ pub(crate) struct KnownSegments {
     /// The segments that need a repair, or that overlap another and so may hide it. The inventory
     /// does not show them where another segment has the same heights.
     suspects: BTreeSet<Segment>,
+    /// The level of each height of the incomplete segments.
+    levels: BTreeMap<Segment, Levels>,
 }
 
 impl KnownSegments {
@@ -83,35 +87,35 @@ impl KnownSegments {
     pub(super) fn remove_segment(&mut self, segment: &Segment) {
         self.conditions.remove(segment);
         self.suspects.remove(segment);
+        self.levels.remove(segment);
     }
 
-    /// Records a verification. Returns the best verified completeness of each of the segment's heights.
-    pub fn record_inspection(
-        &mut self,
-        segment: Segment,
-        completeness: Option<Completeness>,
-    ) -> RangeInclusiveMap<Height, Completeness> {
-        let condition = match completeness {
+    /// Records a verification, whose `levels` are empty for a lost segment. Returns the best verified
+    /// completeness of each of the segment's heights.
+    pub fn record_inspection(&mut self, segment: Segment, levels: Levels) -> Levels {
+        let condition = match levels.iter().map(|(_, &level)| level).min() {
             Some(Completeness::Remittances) => Condition::Complete,
             level => level.map_or(Condition::Lost, Condition::Incomplete),
         };
+        self.remove_segment(&segment);
         self.conditions.insert(segment, condition);
-        match condition {
-            Condition::Complete => self.suspects.remove(&segment),
-            _ => self.suspects.insert(segment),
-        };
-        let clip_heights = |other: Segment| {
-            other.first_height.max(segment.first_height)
-                ..=other.last_height.min(segment.last_height)
-        };
-        let heights = segment.get_heights();
-        let verified = self.iterate_overlapping(&heights).filter_map(|(other, own)| match own {
-            Condition::Incomplete(level) => Some((clip_heights(other), level)),
-            Condition::Complete => Some((clip_heights(other), Completeness::Remittances)),
-            Condition::Lost | Condition::Listed => None,
-        });
-        let mut verified = Vec::from_iter(verified);
+        if condition != Condition::Complete {
+            self.suspects.insert(segment);
+            self.levels.insert(segment, levels);
+        }
+        let (heights, mut verified) = (segment.get_heights(), Vec::new());
+        for (other, condition) in self.iterate_overlapping(&heights) {
+            if condition == Condition::Complete {
+                verified.push((other.get_heights(), Completeness::Remittances));
+            }
+            let runs =
+                self.levels.get(&other).into_iter().flat_map(|own| own.overlapping(&heights));
+            verified.extend(runs.map(|(run, &level)| (run.clone(), level)));
+        }
         verified.sort_by_key(|&(_, level)| level);
-        verified.into_iter().collect()
+        let clip_run = |(run, level): (Heights, Completeness)| {
+            (*run.start().max(heights.start())..=*run.end().min(heights.end()), level)
+        };
+        verified.into_iter().map(clip_run).collect()
     }
 }

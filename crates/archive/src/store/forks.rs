@@ -8,6 +8,7 @@
 use std::io;
 use std::sync::Arc;
 
+use wulan_storage::Restoration;
 use wulan_storage::history::{HistoryReader, ReadError, Segment, SegmentFile, SegmentReader};
 use wulan_types::{Block, Digest, Height};
 
@@ -54,6 +55,32 @@ impl ArchiveStore {
             }
         }
         Ok(Some(shared_height + 1..=height).filter(|run| has_difference && !run.is_empty()))
+    }
+
+    /// Returns the heights above a restored copy of the data directory, if the archive has not grown
+    /// since that restoration and its last block has none of the `comparable` heights.
+    pub(crate) fn find_restoration_dispute(
+        &self,
+        cluster_id: Digest,
+        restorations: &[Restoration],
+        comparable: &Heights,
+    ) -> Result<Option<Heights>, ReadError> {
+        let find_heights = |restoration: &Restoration| {
+            let mut last_height = restoration.height;
+            while let Some(segment) = (self.find_segment(last_height + 1))
+                .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
+            {
+                let reader = SegmentReader::new(self.open_source(segment), cluster_id, segment);
+                let footer = allow_loss(reader.read_description(SegmentFile::Blocks))?;
+                if footer.is_some_and(|own| own.last_time >= restoration.unix_time) {
+                    return Ok(None);
+                }
+                last_height = segment.last_height;
+            }
+            Ok(Some(restoration.height + 1..=last_height)
+                .filter(|run| !run.is_empty() && !comparable.contains(run.end())))
+        };
+        restorations.iter().map(find_heights).find_map(Result::transpose).transpose()
     }
 
     /// Returns the heights below `child` that it disputes.
@@ -108,6 +135,7 @@ impl ArchiveStore {
         &self,
         cluster_id: Digest,
         data_directory: Option<&dyn HistoryReader>,
+        restorations: &[Restoration],
     ) -> io::Result<Self> {
         let inventory = self.read_inventory().unwrap_or_default();
         let mut hidden = inventory.list_unresolved_heights();
@@ -115,10 +143,12 @@ impl ArchiveStore {
         // A command that needs an unreadable segment fails by itself.
         hidden.extend(self.compare_segments(cluster_id, &children).0);
         // The lower heights are all that a reader takes from the archive.
-        let first_block = data_directory.and_then(|directory| {
-            let watermark = *directory.get_heights().start();
-            directory.read_block_only(watermark).ok()
-        });
+        let (watermark, last_height) =
+            data_directory.map_or((1, 0), |own| own.get_heights().into_inner());
+        let comparable = watermark.saturating_sub(1)..=last_height;
+        let restored = self.find_restoration_dispute(cluster_id, restorations, &comparable);
+        hidden.extend(restored.map_err(io::Error::other)?);
+        let first_block = data_directory.and_then(|own| own.read_block_only(watermark).ok());
         if let Some(block) = first_block {
             let parent = (block.header.height - 1, block.header.parent);
             let view = self.hide_heights(hidden.clone());

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use wulan_storage::file_system::allow_missing;
 
 use self::catalog::KnownSegments;
+pub(crate) use self::catalog::Levels;
 pub use self::identity::ArchiveIdentity;
 pub(crate) use self::inventory::{Completeness, Inventory};
 pub(crate) use self::objects::Objects;

@@ -18,6 +18,7 @@ use crate::output::{Exit, Printer};
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 const UPLOAD_TIMEOUT: Duration = Duration::from_secs(2);
+const RESTORE_UPLOAD_TIMEOUT: Duration = Duration::from_secs(30);
 /// The most runs of heights in a line of text.
 const MAX_PRINTED_RUNS: usize = 10;
 
@@ -62,7 +63,10 @@ pub fn run_archive(arguments: ArchiveArguments, printer: Printer) -> Result<Exit
         }
         Some(ArchiveCommand::Status) => {
             let config = Home::read_config(&home)?;
-            let status = fetch_settled_status(&LocalArchive::new(&config.archive.socket_file))?;
+            let status = fetch_settled_status(
+                &LocalArchive::new(&config.archive.socket_file),
+                UPLOAD_TIMEOUT,
+            )?;
             let problem = (status.error.clone().or_else(|| describe_gaps(&status)))
                 .or_else(|| describe_required_heights(&status, fetch_history(&config).as_ref()));
             Ok(print_status(&status, problem, printer))
@@ -70,15 +74,16 @@ pub fn run_archive(arguments: ArchiveArguments, printer: Printer) -> Result<Exit
     }
 }
 
-/// Waits briefly for the uploads below an archived height, since a later segment may finish first.
-fn fetch_settled_status(archive: &LocalArchive) -> Result<ArchiveStatus> {
+/// Waits for the uploads below an archived height, since a later segment may finish first.
+fn fetch_settled_status(archive: &LocalArchive, timeout: Duration) -> Result<ArchiveStatus> {
     let started_at = Instant::now();
     loop {
         let status = archive.fetch_status().context("`wulan archive` is not running")?;
         let status = status.ignore_ledger();
-        let has_only_pending_gaps =
-            describe_gaps(&status).is_some() && status.count_incomplete_heights() == 0;
-        if !has_only_pending_gaps || started_at.elapsed() >= UPLOAD_TIMEOUT {
+        let has_only_pending_gaps = describe_gaps(&status).is_some()
+            && status.count_incomplete_heights() == 0
+            && status.error.is_none();
+        if !has_only_pending_gaps || started_at.elapsed() >= timeout {
             return Ok(status);
         }
         std::thread::sleep(POLL_INTERVAL);
@@ -91,13 +96,13 @@ fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -
     let _process = start_archive(home_directory)?;
     let archive = LocalArchive::new(&config.archive.socket_file);
     let (number, mut reported_at) = (archive.start_check(depth)?, Instant::now());
-    let (status, check) = loop {
+    let check = loop {
         std::thread::sleep(POLL_INTERVAL);
         let status =
             archive.fetch_status().context("repeat the command to continue the restore")?;
         let status = status.ignore_ledger();
         if let Some(check) = status.last_check.clone().filter(|check| check.number >= number) {
-            break (status, check);
+            break check;
         }
         if reported_at.elapsed() >= PROGRESS_INTERVAL {
             if !status.is_available {
@@ -107,6 +112,7 @@ fn restore_archive(home_directory: &Path, depth: CheckDepth, printer: Printer) -
             reported_at = Instant::now();
         }
     };
+    let status = fetch_settled_status(&archive, RESTORE_UPLOAD_TIMEOUT)?;
     // Among the archives of a quorum, a correct one has each pruned segment.
     let required_count = get_quorum(genesis.members.len()) - 1;
     let history = fetch_history(&config);

@@ -99,6 +99,9 @@ impl World<'_> {
         };
         let mut recovery = Recovery::new(setup, state.snapshot, &*state.store);
         state.records.into_iter().for_each(|record| recovery.replay_record(record));
+        if std::mem::take(&mut machine.disk.is_restored) && self.plan.storage.restores_file_copies {
+            recovery.mark_copy();
+        }
         let (replica, fault_seed) = (recovery.finish(0, state.reports_loss), self.rng.random());
         let core: Box<dyn Core> = match &machine.faults {
             Some(faults) => {

@@ -78,8 +78,9 @@ fn vote_of_a_finished_epoch_proves_a_rollback() {
 }
 
 /// Only replica 2 gets the last batches of replica 3, and its answer takes `answer_delay`.
-fn run_with_one_witness(answer_delay: Micros) -> Restart {
+fn run_with_one_witness(answer_delay: Micros, is_file_copy: bool) -> Restart {
     let mut plan = create_plan(4, POLICY, 5 * SECOND);
+    plan.storage.restores_file_copies = is_file_copy;
     let partition = create_partition(&[3], &[0, 1], Traffic::All);
     add_disruption(&mut plan, SECOND / 2..SECOND, partition);
     let partition = create_partition(&[2], &[0, 1], Traffic::All);
@@ -94,14 +95,14 @@ fn run_with_one_witness(answer_delay: Micros) -> Restart {
 
 #[test]
 fn old_disk_waits_for_the_only_peer_with_a_proof() {
-    let restart = run_with_one_witness(SECOND);
+    let restart = run_with_one_witness(SECOND, false);
     restart.assert_rejoin_is_first();
     assert_eq!(restart.violations, [""; 0]);
 }
 
 #[test]
 fn proof_after_the_timeout_still_causes_a_rejoin() {
-    assert!(run_with_one_witness(3 * SECOND).has_requested_rejoin);
+    assert!(run_with_one_witness(3 * SECOND, false).has_requested_rejoin);
 }
 
 /// Plans a rollback of replica 3 that ends at 2 s, and loses nothing that a peer holds but votes.
@@ -366,12 +367,17 @@ fn lost_vote_causes_a_rejoin_after_its_only_witness_has_lost_power_at_once() {
     assert!(before_write.is_some(), "the witness has forgotten the vote");
 }
 
-/// Known issue. Until the answer, this run equals one with an intact disk and replica 2 down, in
+#[test]
+fn old_file_copy_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable() {
+    run_with_one_witness(3 * SECOND, true).assert_rejoin_is_first();
+}
+
+/// K5, for a restored volume. Until the answer, this run equals one with an intact disk and replica 2 down, in
 /// which replica 3 has to sign.
 #[test]
 #[should_panic(expected = "replica 3 signed before its rejoin")]
 fn old_disk_signs_nothing_while_the_only_peer_with_a_proof_is_unreachable() {
-    run_with_one_witness(3 * SECOND).assert_rejoin_is_first();
+    run_with_one_witness(3 * SECOND, false).assert_rejoin_is_first();
 }
 
 /// Beyond the fault bound: the only member with the later blocks is down.
@@ -389,16 +395,45 @@ fn two_old_disks_fork_the_ledger_unless_they_have_markers() {
     }
 }
 
-/// B1573. The newest copy proves the rollback of the others, and no quorum can order their rejoins.
 #[test]
-#[should_panic(expected = "stall")]
-fn cluster_continues_from_copies_of_different_times() {
+fn two_old_file_copies_wait_for_the_only_member_with_later_blocks() {
+    let mut plan = create_plan(4, POLICY, 8 * SECOND);
+    plan.storage.restores_file_copies = true;
+    add_disruption(&mut plan, SECOND / 4..SECOND, create_fault(FaultKind::Crash, &[2]));
+    add_disruption(&mut plan, 990 * MILLISECOND..8 * SECOND, create_fault(FaultKind::Crash, &[0]));
+    add_rollback(&mut plan, &[1, 3], 990 * MILLISECOND..SECOND, SECOND / 2);
+    let restart = Restart::run(&plan, SECOND, |_| {});
+    restart.assert_rejoin_is_first();
+    assert!(restart.violations[0].contains("stall"), "{:?}", restart.violations);
+}
+
+#[test]
+fn old_file_copy_rejoins_before_it_signs_although_no_peer_has_a_proof() {
+    for (replica_count, is_peer_down) in [(4, false), (7, true)] {
+        let mut plan = create_plan(replica_count, POLICY, 5 * SECOND);
+        plan.storage.restores_file_copies = true;
+        let peers = Vec::from_iter((0..replica_count as ReplicaId).filter(|&id| id != 3));
+        add_disruption(&mut plan, SECOND / 2..SECOND, create_partition(&[3], &peers, Traffic::All));
+        if is_peer_down {
+            add_disruption(&mut plan, SECOND..5 * SECOND, create_fault(FaultKind::Crash, &[6]));
+        }
+        add_rollback(&mut plan, &[3], 990 * MILLISECOND..SECOND, 300 * MILLISECOND);
+        let restart = Restart::run(&plan, SECOND, |_| {});
+        restart.assert_rejoin_is_first();
+        assert_eq!(restart.violations, [""; 0]);
+    }
+}
+
+/// The newest copy proves the rollback of the others, and only `wulan rebuild-data` may override that.
+#[test]
+fn copies_of_different_times_stop_the_cluster() {
     let mut plan = create_plan(4, POLICY, 5 * SECOND);
     add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Crash, &[0]));
     for replica in 1..4 {
         add_rollback(&mut plan, &[replica], SECOND..2 * SECOND, Micros::from(replica) * SECOND / 5);
     }
-    assert_eq!(run_scripted_plan(&plan, |_| {}).summary.check.violations, [""; 0]);
+    let violations = run_scripted_plan(&plan, |_| {}).summary.check.violations;
+    assert!(violations[0].contains("stall"), "{violations:?}");
 }
 
 #[test]

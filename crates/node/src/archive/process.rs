@@ -6,19 +6,21 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use wulan_archive::{
     ArchiveConfig, ArchiveIdentity, ArchiveProcess, ArchiveStore, LegacyArchiveReader,
-    LocalHistory, Member, SegmentCatalog, connect_to_peers,
+    LocalHistory, Member, PeerCatalog, connect_to_peers,
 };
 use wulan_migration::open_legacy_archive;
 use wulan_storage::file_system::{FileSystem, OsFileSystem};
 use wulan_storage::history::HistoryReader;
-use wulan_storage::{FORMAT_VERSION, HistoryDirectory, StorageError};
+use wulan_storage::{FORMAT_VERSION, HistoryDirectory, Restoration, StorageError};
 use wulan_types::{Digest, KeyHistory, NO_REPLICA, ReplicaId};
 
+use crate::clock::get_unix_time;
 use crate::home::Home;
 use crate::process::{
     ServiceSignals, flush_log, install_panic_hook, lower_thread_priority, report_readiness,
     start_logging,
 };
+use crate::run::is_copy;
 
 /// Payments come first on a host that the archive shares with its replica.
 const NICENESS: i32 = 5;
@@ -91,9 +93,16 @@ impl Member for HomeMember {
             "the data directory {} belongs to another cluster or member",
             path.display()
         );
+        let mut restorations = directory.list_restorations()?;
+        // The archive may start before the replica has recorded the copy.
+        if is_copy(path)? {
+            let height = *directory.get_heights().end();
+            restorations.push(Restoration { height, unix_time: get_unix_time() });
+        }
         Ok(LocalHistory {
             watermark: *directory.get_heights().start(),
             sealed_segments: directory.list_segments().into(),
+            restorations,
             readers: vec![Arc::new(directory)],
         })
     }
@@ -125,7 +134,7 @@ impl Member for HomeMember {
     }
 
     /// Reads the key again, since it may have been replaced.
-    fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>> {
+    fn connect_to_peers(&self, history: &KeyHistory) -> Result<Vec<PeerCatalog>> {
         Ok(connect_to_peers(history, &Home::open(&self.home_directory)?.create_keyring()))
     }
 }

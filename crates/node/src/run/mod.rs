@@ -4,6 +4,7 @@ mod addresses;
 mod cpu;
 mod memory_reserve;
 mod node;
+mod origin;
 mod ports;
 mod sampler;
 mod upgrade;
@@ -16,6 +17,8 @@ use wulan_replica::{Core, Replica};
 use wulan_storage::Recovery;
 
 use self::node::Node;
+pub(crate) use self::origin::is_copy;
+pub use self::origin::mark_directory_as_copy;
 use self::ports::TerminalPorts;
 use self::upgrade::run_upgrade;
 use crate::api::watch_certificate;

@@ -12,10 +12,11 @@ use wulan_storage::{Log, Storage};
 use wulan_types::{ClientMessage, Committee, Digest, KeyHistory, Keyring};
 
 use super::memory_reserve::grow_reserve;
+use super::origin::check_origin;
 use super::sampler::{ConditionsWatcher, Sampler};
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
-use crate::clock::Clock;
+use crate::clock::{Clock, get_unix_time};
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
 use crate::home::Home;
@@ -152,6 +153,12 @@ impl Node {
             Ok(record_count) => inbox.push_completions([Event::Synced { record_count }]),
             Err(error) => stop_after_failed_write("a sync of the log failed", error),
         }))?;
+        if check_origin(&self.home.data_directory, self.status.clone())? {
+            recovery.mark_copy();
+            if let Err(error) = self.storage.record_restoration(get_unix_time()) {
+                tracing::warn!(%error, "cannot record the start on a copy for the archive");
+            }
+        }
         let now = self.clock.get_time();
         tracing::info!(duration_ms = now / 1_000, is_damaged = summary.is_damaged, "recovered");
         Ok((recovery.finish(now, summary.is_damaged), log))

@@ -517,7 +517,7 @@ async fn only_a_member_reaches_the_archive_and_only_for_reads() {
     let find_segment = |role, height| {
         let keyring =
             Keyring { signer: cluster.create_signer(role, 1, 0), ..cluster.create_keyring(1) };
-        let catalog = wulan_archive::connect_to_peers(&history, &keyring).remove(0);
+        let catalog = wulan_archive::connect_to_peers(&history, &keyring).remove(0).1;
         tokio::task::spawn_blocking(move || catalog.find_segment(height))
     };
     assert!(find_segment("terminal", 1).await.unwrap().is_err());

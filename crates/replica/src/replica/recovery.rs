@@ -143,6 +143,11 @@ impl<'a> Recovery<'a> {
         Some(())
     }
 
+    /// Tells that the data directory is a copy, whose original may have signed more since.
+    pub fn mark_copy(&mut self) {
+        self.replica.membership.handshake.is_copy = true;
+    }
+
     /// Returns the replica, which begins with its handshake. `is_damaged` tells that the log has
     /// lost synced records.
     pub fn finish(self, now: Micros, is_damaged: bool) -> Replica {

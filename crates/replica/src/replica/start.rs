@@ -83,12 +83,25 @@ impl Replica {
         }
         self.retain_statements_of_silent_peers();
         let (context, state) = (&mut self.context, &self.executor.state);
+        self.membership.check_copy(context);
         self.membership.send_requests(context, state);
         if self.caught_up_at.is_some() {
             self.membership.handshake.record_own_block(state.get_latest_epoch());
         }
         let is_fetching = self.snapshot_fetch.is_active();
         if self.membership.handshake.try_complete(context, state.height, is_fetching) {
+            // All members have answered a copy, so none has the block of a change that it lacks.
+            let change = context.key_history.get_changes().last();
+            let change_height = change.map_or(0, |own| own.certificate.header.height);
+            if self.membership.handshake.is_copy
+                && !self.membership.is_rejoining()
+                && change_height > state.height
+            {
+                return context.stop_replica(format!(
+                    "genesis.changes.json has a change at height {change_height}, but the members' data ends at {}; see \"Continuing from old copies\" in docs/backup.md",
+                    state.height
+                ));
+            }
             self.apply_membership();
         }
     }

@@ -136,7 +136,9 @@ impl dyn File + '_ {
         buffer.resize(length, 0);
         let Err(error) = self.read_exact_at(buffer, 0) else { return Ok(None) };
         if error.kind() == ErrorKind::UnexpectedEof {
-            return Err(error);
+            // A starting replica shortens its last log file, also beside an offline reader.
+            let has_shrunk = (self.get_metadata()?.length as usize) < length;
+            return if has_shrunk { self.read_intact_sectors(buffer) } else { Err(error) };
         }
         let (mut unreadable_bytes, mut unreadable_end) = (0, None);
         for (index, sector) in buffer.chunks_mut(SECTOR_BYTES).enumerate() {
@@ -225,5 +227,47 @@ impl Drop for AtomicFile {
         if !self.is_renamed {
             self.file_system.remove_file(&self.temporary_path).ok();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::file_system::{Metadata, SimulatedFileSystem};
+
+    /// Shortens the file after each look at its length.
+    struct ShrinkingFile(Box<dyn File>);
+
+    macro_rules! forward_methods {
+        ($($name:ident($($argument:ident: $kind:ty),*) -> $result:ty;)*) => {
+            $(fn $name(&self, $($argument: $kind),*) -> $result { self.0.$name($($argument),*) })*
+        };
+    }
+
+    impl File for ShrinkingFile {
+        fn get_metadata(&self) -> io::Result<Metadata> {
+            self.0.get_metadata().and_then(|metadata| self.0.set_length(3).map(|()| metadata))
+        }
+
+        forward_methods! {
+            read_exact_at(buffer: &mut [u8], offset: u64) -> io::Result<()>;
+            write_slices_at(slices: &mut [IoSlice<'_>], offset: u64) -> io::Result<()>;
+            set_length(length: u64) -> io::Result<()>;
+            allocate_space(length: u64) -> io::Result<()>;
+            sync_data() -> io::Result<()>;
+            acquire_lock() -> io::Result<()>;
+            enable_direct_io() -> bool;
+            evict_pages() -> ();
+        }
+    }
+
+    #[test]
+    fn file_that_shrinks_during_its_read_is_read_again() {
+        let file =
+            SimulatedFileSystem::new(0).open_file("/log".as_ref(), OpenMode::Create).unwrap();
+        file.write_all_at(b"records", 0).unwrap();
+        let (file, mut bytes) = (&ShrinkingFile(file) as &dyn File, Vec::new());
+        assert_eq!(file.read_intact_sectors(&mut bytes).unwrap(), None);
+        assert_eq!(bytes, b"rec");
     }
 }

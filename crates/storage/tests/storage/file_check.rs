@@ -123,3 +123,16 @@ fn a_lost_manifest_is_written_again_by_an_idle_replica() {
         assert!(fs::read(&path).unwrap() == original_bytes);
     }
 }
+
+/// B2803. The state of another chain has replaced the one that led to the stored blocks.
+#[test]
+#[should_panic(expected = "a block of the abandoned chain is served")]
+fn blocks_that_contradict_the_id_of_their_segment_are_not_served() {
+    use wulan_storage::history::{HistoryReader, HistoryStore};
+    let (abandoned, continued, stepped) = (Chain::new(50), Chain::new(60), SteppedStorage::new());
+    stepped.store_blocks(&abandoned, 1..=10);
+    stepped.store.require_segments(&continued.list_segments(100));
+    stepped.store_blocks(&continued, 11..=100);
+    (0..100).for_each(|_| drop(stepped.store.run_background_step(stepped.now)));
+    assert!(stepped.store.read_block(5).is_err(), "a block of the abandoned chain is served");
+}

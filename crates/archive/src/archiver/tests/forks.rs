@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use wulan_storage::Restoration;
 use wulan_storage::history::{HistoryReader, ReadError, SegmentFile, SegmentReader};
 use wulan_types::Height;
 
@@ -49,9 +50,10 @@ impl TestArchive {
     }
 
     fn list_offline_heights(&self, chain: &Chain) -> Vec<Height> {
-        let (cluster_id, local) = (chain.cluster.committee.cluster_id, self.member.open_history());
-        let directory = local.unwrap().readers.pop();
-        let store = self.archiver.store.hide_disputed_segments(cluster_id, directory.as_deref());
+        let (cluster_id, local) = (chain.cluster.committee.cluster_id, self.member.history.lock());
+        let directory = local.readers.last().map(|own| &**own);
+        let store =
+            self.archiver.store.hide_disputed_segments(cluster_id, directory, &local.restorations);
         list_supplied_heights(store.unwrap(), chain)
     }
 
@@ -247,7 +249,38 @@ fn peak_refutes_an_abandoned_chain_across_a_gap() {
     assert!(matches!(archive.start_process().read_block(2), Err(ReadError::Unavailable { .. })));
 }
 
-/// B1050. No peak of block 9 ends in the archive, which so equals a correct one below a gap.
+#[test]
+fn stopped_archive_supplies_no_block_between_a_restored_copy_and_its_start() {
+    let chains = create_chains(5);
+    let last_time = chains[0].get_header(6).ledger_time;
+    // Only the first restoration is both below the archive's last block and later than it.
+    for (height, unix_time, last_height) in
+        [(4, last_time + 1, 3), (4, last_time, 6), (6, last_time + 1, 6)]
+    {
+        let archive = create_stopped_archive(&chains, 9);
+        archive.member.history.lock().restorations = vec![Restoration { height, unix_time }];
+        assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
+        let reader = archive.start_process();
+        assert!(ALL_HEIGHTS.filter(|&own| reader.read_block(own).is_ok()).eq(1..=last_height));
+    }
+}
+
+#[test]
+fn blocks_above_a_restored_copy_are_valid_again_once_a_peer_links_them_to_the_ledger() {
+    let [real, _] = &create_chains(5);
+    let archive = create_stopped_archive(&[real.clone(), real.clone()], 9);
+    archive.member.history.lock().restorations =
+        vec![Restoration { height: 1, unix_time: u64::MAX }];
+    archive.archiver.compare_with_ledger(&archive.member.open_history().unwrap());
+    assert!(archive.archiver.confirm_chain(&(4..=6)).is_err());
+    let peers = [1, 2].map(|id| real.create_full_archive(id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
+    assert!(archive.list_offline_heights(real).into_iter().eq(ALL_HEIGHTS));
+}
+
+/// B1050, after the rollback of a volume, which records no restoration. No peak of block 9 ends in the archive, which so equals a correct one below a gap.
 #[test]
 #[should_panic(expected = "an abandoned block is served")]
 fn stopped_archive_supplies_no_abandoned_block_below_a_gap() {

@@ -118,7 +118,12 @@ impl Chain {
         let (heights, cluster_id) = (1..=last_height, self.cluster.committee.cluster_id);
         let source = Arc::new(self.seal_segment(member, heights.clone()));
         let reader = Arc::new(SegmentReader::new(source, cluster_id, create_segment(&heights)));
-        LocalHistory { watermark: 1, sealed_segments: sealed.collect(), readers: vec![reader] }
+        LocalHistory {
+            watermark: 1,
+            sealed_segments: sealed.collect(),
+            readers: vec![reader],
+            restorations: Vec::new(),
+        }
     }
 
     pub fn create_key_history(&self) -> KeyHistory {
@@ -165,7 +170,7 @@ pub struct TestMember {
     id: ReplicaId,
     cluster: TestCluster,
     pub history: Arc<Mutex<LocalHistory>>,
-    pub peers: Arc<Mutex<Vec<Arc<dyn SegmentCatalog>>>>,
+    pub peers: Arc<Mutex<Vec<PeerCatalog>>>,
     /// This file is damaged once, between its upload and its verification.
     pub path_to_damage: Arc<Mutex<Option<PathBuf>>>,
     pub key_history: Arc<Mutex<KeyHistory>>,
@@ -205,7 +210,7 @@ impl Member for TestMember {
         Ok(self.key_history.lock().clone())
     }
 
-    fn connect_to_peers(&self, _: &KeyHistory) -> Result<Vec<Arc<dyn SegmentCatalog>>> {
+    fn connect_to_peers(&self, _: &KeyHistory) -> Result<Vec<PeerCatalog>> {
         Ok(self.peers.lock().clone())
     }
 }
@@ -224,7 +229,7 @@ impl TestArchive {
     }
 
     pub fn add_peer(&self, peer: &Self) {
-        self.member.peers.lock().push(Arc::new(peer.archiver.store.clone()));
+        self.member.peers.lock().push((peer.member.id, Arc::new(peer.archiver.store.clone())));
     }
 
     pub fn restart_process(&mut self) {

@@ -72,15 +72,21 @@ fn forged_blocks_and_endless_claims_neither_enter_the_archive_nor_stop_the_resto
         copies[9].certificate.signatures.pop();
     }
     for member in [8, 9] {
-        archive.member.peers.lock().push(Arc::new(LyingArchive {
-            list_heights: |height| ALL_HEIGHTS.contains(&height).then_some(ALL_HEIGHTS),
-            files: forged.seal_segment(member, ALL_HEIGHTS),
-        }));
+        archive.member.peers.lock().push((
+            member,
+            Arc::new(LyingArchive {
+                list_heights: |height| ALL_HEIGHTS.contains(&height).then_some(ALL_HEIGHTS),
+                files: forged.seal_segment(member, ALL_HEIGHTS),
+            }),
+        ));
     }
-    archive.member.peers.lock().push(Arc::new(LyingArchive {
-        list_heights: |height| Some(height..=height),
-        files: MemorySource::default(),
-    }));
+    archive.member.peers.lock().push((
+        7,
+        Arc::new(LyingArchive {
+            list_heights: |height| Some(height..=height),
+            files: MemorySource::default(),
+        }),
+    ));
     assert_eq!(archive.run_check(CheckDepth::Names).missing_heights, [ALL_HEIGHTS]);
     let peers = Vec::from_iter((2..6).map(|id| chain.create_full_archive(id)));
     peers.iter().for_each(|peer| archive.add_peer(peer));
@@ -104,6 +110,22 @@ fn proof_of_an_inconsistent_request_stands_for_its_remittance() {
     let status = archive.run_check(CheckDepth::Names);
     assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![1..=10]));
     assert_eq!(archive.create_reader().read_single_requests(10), Ok(vec![]));
+}
+
+#[test]
+fn block_without_its_share_leaves_the_rest_of_its_segment_archived() {
+    let mut chain = Chain::new(4);
+    let stored = &mut chain.blocks[4][usize::from(PAYEE)];
+    stored.batches = vec![Arc::new(stored.batches[0].create_compact_form().unwrap())];
+    stored.requests.clear();
+    let archive = chain.create_full_archive(PAYEE);
+    let status = archive.run_check(CheckDepth::Contents);
+    assert_eq!(status.archived_heights, [1..=4, 6..=9]);
+    assert_eq!((status.count_incomplete_heights(), status.heights_without_share), (1, vec![5..=5]));
+    let peers = [2, 3].map(|id| chain.create_full_archive(id));
+    peers.iter().for_each(|peer| archive.add_peer(peer));
+    archive.run_check(CheckDepth::Names);
+    archive.assert_complete();
 }
 
 #[test]
@@ -141,6 +163,7 @@ fn deleted_segment_below_the_start_height_is_not_reported() {
     archive.archiver.config.start_height = 4;
     archive.restart_process();
     let status = archive.run_check(CheckDepth::Names);
+    assert_eq!(status.damaged_segment_count, 0);
     assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![4..=9]));
 }
 
@@ -204,10 +227,13 @@ fn restore_completes_a_latest_segment_that_one_peer_has_uploaded_first() {
     archive.restart_process();
     let [early, late] = [2, 3].map(|id| chain.create_full_archive(id));
     archive.add_peer(&early);
-    archive.member.peers.lock().push(Arc::new(LateArchive {
-        store: late.archiver.store.clone(),
-        trigger_path: archive.get_path(7..=9, SegmentFile::Blocks),
-    }));
+    archive.member.peers.lock().push((
+        3,
+        Arc::new(LateArchive {
+            store: late.archiver.store.clone(),
+            trigger_path: archive.get_path(7..=9, SegmentFile::Blocks),
+        }),
+    ));
     archive.run_check(CheckDepth::Names);
     archive.assert_complete();
 }

@@ -68,8 +68,12 @@ impl Chain {
         })
     }
 
-    /// The block after the last one replaces the keys of both signers.
     fn retire_signers(&self) -> KeyHistory {
+        self.retire_keys(0..2)
+    }
+
+    /// The block after the last one replaces the keys of `members`. The signers are 0 and 1.
+    fn retire_keys(&self, members: std::ops::Range<ReplicaId>) -> KeyHistory {
         let (mut history, last_height) = (self.create_key_history(), *ALL_HEIGHTS.end());
         let replace_key = |id: u16| {
             let mut identity = history.get_identities()[usize::from(id)].clone();
@@ -79,7 +83,7 @@ impl Chain {
         let change = KeyChange {
             number: 1,
             closed_day_count: 0,
-            members: (0..2).map(replace_key).collect(),
+            members: members.map(replace_key).collect(),
         };
         let certificate = self.certify_header(BlockHeader {
             parent: self.compute_digest(last_height),
@@ -329,7 +333,8 @@ fn restore_finds_an_agreed_segment_between_two_gaps() {
         peer
     });
     archive.run_check(CheckDepth::Names);
-    assert_eq!(archive.list_real_heights(&chain), [3, 4]);
+    // Both vouch for block 4, and so for its ancestors.
+    assert_eq!(archive.list_real_heights(&chain), [2, 3, 4]);
     drop(peers);
 }
 
@@ -363,7 +368,33 @@ fn segment_below_a_gap_outlasts_the_loss_of_the_inventory_if_peers_have_its_head
     }
 }
 
-/// B830. At most f archives have the segment, so it cannot be told from their forgery.
+#[test]
+fn one_archive_and_another_current_signer_vouch_for_a_segment_below_a_gap() {
+    let chain = Chain::new(4);
+    // Member 1 still has the key that signed.
+    for (source, expected) in [(1, 1..=6), (2, 4..=6)] {
+        let (mut archive, [peer]) =
+            (chain.create_pruned_member(PAYEE), create_peers_with_gap(&chain, [source]));
+        archive.learn_keys(chain.retire_keys(0..1));
+        archive.add_peer(&peer);
+        assert_eq!(archive.run_check(CheckDepth::Contents).missing_heights, [expected]);
+        assert!(!archive.archiver.state.lock().list_anchored_heights().contains(&3));
+    }
+}
+
+#[test]
+fn current_signer_does_not_outweigh_an_archive_with_another_header() {
+    let chain = Chain::new(4);
+    let mut archive = chain.create_pruned_member(PAYEE);
+    archive.learn_keys(chain.retire_keys(0..1));
+    // Member 1 has signed the forgery, and has deceived member 2 under release 0.5.0.
+    let (deceived, [correct]) =
+        (create_deceived_peer(&chain, 2), create_peers_with_gap(&chain, [3]));
+    [&deceived, &correct].into_iter().for_each(|peer| archive.add_peer(peer));
+    assert_eq!(archive.run_check(CheckDepth::Contents).missing_heights, [1..=6]);
+}
+
+/// B830. At most f members vouch for the segment, so it cannot be told from their forgery.
 #[test]
 #[should_panic(expected = "the real segment below the gap is missing")]
 fn restore_copies_a_real_segment_below_a_gap_and_a_key_change_from_one_archive() {

@@ -36,6 +36,8 @@ pub struct Audit<'a> {
     resumed_height: Height,
     /// Whether a block has come after a later one, so that its decision is not replayed.
     has_late_block: bool,
+    /// The blocks of this pass that lack a share or a remittance.
+    incomplete_heights: HeightSet,
     pub totals: AuditTotals,
 }
 
@@ -69,6 +71,7 @@ impl<'a> Audit<'a> {
             verified_state_height: 0,
             resumed_height: 0,
             has_late_block: false,
+            incomplete_heights: HeightSet::new(),
             totals: AuditTotals::default(),
         }
     }
@@ -197,7 +200,9 @@ impl<'a> Audit<'a> {
             "the archive holds another block at height {height}"
         );
         self.found_heights.insert_height(origin, height);
-        if is_proven && block.payloads.is_complete() {
+        if !block.payloads.is_complete() {
+            self.incomplete_heights.insert(height..=height);
+        } else if is_proven {
             self.verified_heights.insert_height(origin, height);
         }
         let is_second_copy = self.counted_heights.contains(&height);
@@ -243,7 +248,14 @@ impl<'a> Audit<'a> {
         }
         let mut missing = &list_gaps(&self.found_heights.archived, expected)
             | &list_gaps(&self.found_heights.retained, watermark..=last_height);
-        self.totals.excluded_heights.iter().for_each(|run| missing.remove(run.clone()));
+        for run in &self.totals.excluded_heights {
+            missing.remove(run.clone());
+            self.incomplete_heights.remove(run.clone());
+        }
+        if self.incomplete_heights.is_empty() {
+            let payloads = &mut self.totals.payloads;
+            (payloads.missing_batch_count, payloads.missing_own_request_count) = (0, 0);
+        }
         self.totals.first_missing_height = missing.first().map(|gap| *gap.start());
         self.totals.missing_heights = missing.into_iter().collect();
     }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use wulan_archive::{ArchiveConfig, ArchiveReader, ArchiveStore, LegacyArchiveReader};
 use wulan_migration::open_legacy_archive;
 use wulan_node::open_imported_archive;
+use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
 use wulan_types::{BankId, Digest, ReplicaId};
 
@@ -49,10 +50,14 @@ impl Archives {
     pub fn hide_disputed_segments(
         &mut self,
         cluster_id: Digest,
-        data_directory: Option<&dyn HistoryReader>,
+        data_directory: Option<&HistoryDirectory>,
     ) -> Result<()> {
         if let Some(archive) = &mut self.current {
-            archive.store = archive.store.hide_disputed_segments(cluster_id, data_directory)?;
+            let restorations =
+                data_directory.map_or(Ok(Vec::new()), HistoryDirectory::list_restorations)?;
+            let reader = data_directory.map(|own| own as &dyn HistoryReader);
+            archive.store =
+                archive.store.hide_disputed_segments(cluster_id, reader, &restorations)?;
         }
         Ok(())
     }

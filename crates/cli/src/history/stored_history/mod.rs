@@ -84,7 +84,7 @@ fn is_same_location(first: &str, second: &str) -> bool {
 
 /// The directory may have unconverted files of an earlier format, or only those. Also returns its
 /// member, which format 1 does not name.
-fn open_data_directory(
+pub fn open_data_directory(
     path: &Path,
     cluster_id: Digest,
 ) -> Result<(HistoryDirectory, Option<ReplicaId>)> {

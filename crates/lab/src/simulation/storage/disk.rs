@@ -66,6 +66,8 @@ pub struct Disk {
     pub model: DiskModel,
     /// The node, not the storage code, writes this file.
     pub key_history: Option<Arc<KeyHistory>>,
+    /// Whether a copy has been restored since the latest start.
+    pub is_restored: bool,
     rng: ChaCha8Rng,
     running: Option<RunningStorage>,
     /// Whether a fault may have destroyed synced data since the disk was empty.
@@ -99,6 +101,7 @@ impl Disk {
             model: DiskModel::default(),
             rng: ChaCha8Rng::seed_from_u64(!seed),
             key_history: None,
+            is_restored: false,
             running: None,
             is_damaged: false,
             has_read_errors: false,
@@ -320,6 +323,7 @@ impl Disk {
             new_volume.replace_file(MARKER_FILE.as_ref(), &marker).expect("a copy has no faults");
         }
         self.file_system.restore_copy(&contents);
+        self.is_restored = copy.is_some();
         self.key_history = copy.and_then(|own| own.key_history.clone());
         self.model = copy.map(|own| own.model.clone()).unwrap_or_default();
         self.model.record_crash();

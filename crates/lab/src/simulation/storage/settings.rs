@@ -20,6 +20,8 @@ pub struct StorageSettings {
     pub direct_io: bool,
     /// Whether each member has a `marker_file`, which outlasts a wipe or a rollback of its disk.
     pub has_markers: bool,
+    /// Whether a rollback restores a copy of the files, which the next start detects, and not of the volume.
+    pub restores_file_copies: bool,
     pub has_archives: bool,
     /// Whether an archive is lost with its member's data directory.
     pub archives_share_disks: bool,
@@ -39,6 +41,7 @@ impl Default for StorageSettings {
             scrub_period_s: StorageConfig::default().scrub_period_s,
             direct_io: false,
             has_markers: false,
+            restores_file_copies: false,
             has_archives: false,
             archives_share_disks: false,
             archive_restore_us: 100_000,
