@@ -22,7 +22,9 @@ use wulan_types::{FundingDirection, ReturnReason};
 
 use crate::admin::{agents, currency, liquidity, members, participants};
 use crate::cluster::{encryption, setup, status, testnet};
-use crate::history::{archive, audit, positions, queries, reference_search, statement};
+use crate::history::{
+    archive, audit, positions, queries, rebuild_data, reference_search, statement,
+};
 use crate::output::{EXIT_CODE_HELP, Exit, Printer};
 use crate::payments::{gateway, recalls, reservations, returns, transfer};
 
@@ -121,6 +123,8 @@ enum Command {
     FindPayment(reference_search::FindPaymentArguments),
     /// Compute a statement offline, from a replica's history or an archive
     RebuildStatement(statement::RebuildArguments),
+    /// Fill an empty data directory from copies, after the loss of more than f members' disks
+    RebuildData(rebuild_data::RebuildDataArguments),
     /// Administer a bank's accounts and terminals, or the consortium
     #[command(subcommand)]
     Admin(admin::commands::AdminCommand),
@@ -200,6 +204,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::VerifyStatement(arguments) => statement::run_verify(arguments, printer),
         Command::VerifyPositions(arguments) => positions::run_verify_positions(arguments, printer),
         Command::RebuildStatement(arguments) => statement::run_rebuild(arguments, printer),
+        Command::RebuildData(arguments) => rebuild_data::run_rebuild_data(arguments, printer),
         Command::Members(arguments) => run_async(members::run_members(arguments, printer)),
         Command::Status(arguments) => run_async(status::run_status(arguments, printer)),
         Command::Explain(arguments) => audit::run_explain(arguments, printer),

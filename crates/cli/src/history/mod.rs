@@ -5,6 +5,7 @@ pub mod audit;
 pub mod feed;
 pub mod positions;
 pub mod queries;
+pub mod rebuild_data;
 pub mod reference_search;
 pub mod statement;
 pub mod stored_history;
