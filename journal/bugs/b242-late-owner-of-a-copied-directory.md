@@ -12,4 +12,8 @@
 The test below still saw no exit, in 1 and 10 runs, and both steps were undone. The cause was not established; nothing makes the late replica wait for that answer before it finishes with its other peers.
 Even a working form would stop the owner and leave the copy running. Stopping the upgraded replica instead would let any member with a copy of its directory stop it at any time.
 
+**No fix is possible.** The source of 0.1.0 shows what a directory holds. Its protocol records are leaders' proposals, quorums' certificates and view numbers. Its batches are those of all lanes, and its block certificates have any f + 1 signers.
+So a member that has not led may hold no record that another could not hold, and its secret is random. Take a run in which member 3 has exactly the records of member 0, on its own directory, and member 0 has crashed for good.
+The other members see the same as with the copy, and there they must finish the upgrade. Once it has finished, the old votes bind nothing, the converted snapshot is certified, and the new directory names its owner. A later detection could thus only stop a member that is correct again.
+
 **Test.** `copy_of_a_version_1_directory_is_detected_if_its_owner_starts_after_the_upgrade` is expected to fail.

@@ -15,4 +15,4 @@
 The ledger's own table of segments was not measured.
 
 **Verdict.** The growth is real, and linear: about 20 µs before the replay, 0.16 ms in the background, and 310 bytes for each segment. Under load a segment has at least 32 MiB, so a start waits under 1 s for each terabyte.
-Today's promise is that a snapshot bounds what a restart replays, and no segment is replayed. So nothing was changed, and the manual states the cost. A stored index would still need each file's length checked before the member is healthy.
+Today's promise is that a snapshot bounds what a restart replays, and no segment is replayed. So it is no bug, and `replays_only_what_follows_the_snapshot_and_reads_no_older_log_file` checks that promise. The manual states the cost, and the changelog now says that the promise of 0.4.0 has ended. A stored index would still need each file's length checked before the member is healthy.
