@@ -37,22 +37,42 @@ The terminal then imports that verdict with the payment's date, and sends the pa
 | The existing lookup of a reference before each payment | It reads 50 KB of every retained segment, for ever by default, and also in a bank that has dropped nothing. |
 | Returning the history's result without an import | `AM05` would not be final, since the message would pay once that block is pruned. |
 | A new query | A replica of 0.5.0 cannot decode it. |
-| All 8 days for a UETR | Searches would begin at 46 instant payments a second, and read four times as much or more. With the day before, they begin at 187. |
+| Only the day before, for a UETR | It was the first choice: searches began at 187 instant payments a second instead of 46, and read a quarter. But Monday's fallback for Saturday's payment paid again. |
 | Searching under version 5 | Every bank would search during a rolling upgrade. |
 
 **Cost.** A gateway makes one batched status query before each standard payment, so it needs f + 1 answers before it sends one.
 With four debug replicas on a loaded machine, one payment took 25 ms instead of 15 ms of a release build, and a message of 10,000 took 2.1 to 2.4 s instead of 1.5 to 2.2 s, or 3.8 to 4.1 s with searches of one segment.
-At 60,000 instant payments a second with the default capacities, a search would cover up to 43 hours, which are thousands of segments. We did not measure that, and expect standard messages to stay `PDNG` until the capacity is raised.
-A repeat with a later date takes one more request.
+Every bank searches for 8 days after the activation. A repeat with a later date takes one more request.
+
+### Searches that never ended
+
+We ran four replicas with a standard capacity of 20,000, up to 1,000 instant payments a second, and segments of 1 s. On 32 cores with a load average of 70 to 125, and about 2,800 segments:
+
+| Build | `ACSC` of one message of 1,000, after each delivery of 25 s |
+|---|---|
+| Before (release) | 0, 0, 0, 0 |
+| With the first three changes (debug) | 0, 16, 32, 71 |
+| With all four (debug) | 208, 425, 876, 1,000 |
+
+A single payment took 0.5 s before, and 100 took 16 s. Larger messages stayed `PDNG` for ever: the gateway waited for a whole batch, and each delivery began anew.
+
+1. A replica keeps the progress of each bank's latest 4,096 to 8,192 searches, so an abandoned query is not wasted.
+2. The searches of one query advance together, and open each segment once.
+3. The gateway uses each partial answer at once, and drops the subjects that nobody waits for.
+4. It repeats a query that has timed out, instead of starting other searches.
+
+Ending a search after a fixed number of segments was rejected: it pays twice. The rate stays inversely proportional to the segments, so at 60,000 instant payments a second
+we expect a few standard ones a second in the whole cluster. A file whose query takes over 10 s stops, and its next run continues the search.
 
 ## What remains
 
 - Before the activation, nothing is retained.
 - Above the standard table's rate, records last less than the lifetime: 4.6 hours at 60,000 a second. After that, a repeat still pays if it is an instant payment, is no ISO 20022 transaction,
-  is dated two or more days after the first payment, or comes from a terminal of 0.5.0. So does one whose first payment is pruned or lost.
+  or comes from a terminal of 0.5.0. So does one whose first payment is pruned or lost.
 - No fix without memory exists for an instant repeat: it differs from 60,000 new payments a second only by a reference among 41,000,000,000, so each payment needs a filter of them all or a search.
 
 ## Tests
 
-`crates/ledger/tests/ledger/retention.rs`, `retained_records_do_not_depend_on_what_is_in_memory` and the property test. `python/tests/test_dropped_records.py` has the search.
-Its `test_an_instant_repeat_gets_the_first_settlement` and `a_payment_settles_once_although_the_standard_capacity_is_exceeded` are expected to fail.
+`crates/ledger/tests/ledger/retention.rs`, `retained_records_do_not_depend_on_what_is_in_memory` and the property test. `python/tests/test_dropped_records.py` has the search,
+with `a_standard_transaction_is_searched_for_in_all_times_that_would_bind_it`, `search_for_dropped_records_continues_in_the_next_query` and `an_output_does_not_wait_for_the_rest_of_its_batch`.
+`test_an_instant_repeat_gets_the_first_settlement` and `a_payment_settles_once_although_the_standard_capacity_is_exceeded` are expected to fail.

@@ -42,7 +42,7 @@ def deliver_instant(hub, name):
     return results[0]
 
 
-def drop_instant_records(network):
+def drop_instant_records(network, batch_length=4):
     """Pay until the bank retains no record from before this call."""
     client, numbers = network.create_client(), itertools.count()
     started_at = datetime.datetime.now(datetime.UTC)
@@ -50,8 +50,8 @@ def drop_instant_records(network):
     def has_dropped_records():
         now = datetime.datetime.now(datetime.UTC)
         client.submit_requests(
-            client.sign_transfer("0-9", "1-9", 1, reference=f"F{number}", accepted_at=now)
-            for number in itertools.islice(numbers, 4)
+            client.sign_transfer("0-9", "3-9", 1, reference=f"F{number}", accepted_at=now)
+            for number in itertools.islice(numbers, batch_length)
         )
         status = network.run_command("status", "--home", network.directory / "bank-0")
         retention_us = status["members"][0]["instant_references"]["retention_us"]

@@ -39,17 +39,16 @@ def test_a_repeat_with_a_later_date_is_sent_to_renew_its_record(tmp_path):
     first = repeat.replace(f"Dt>{today}<", f"Dt>{today - datetime.timedelta(days=1)}<")
     assert first != repeat
     with run_hub_cluster(tmp_path, 60) as network:
-        cluster_id = bytes.fromhex(network.cluster.id)
-    liar = LyingReplica(tmp_path / "bank-1", cluster_id, seed=0)
-    with liar.serve_terminals(), run_cluster(tmp_path, has_gateways=True) as network:
         payer, payee = map(Hub, network.gateway_urls[:2])
+
+        def count_records():
+            status = network.run_command("status", "--home", tmp_path / "bank-1")
+            return status["members"][1]["references"]["held_count"]
+
         assert read_final_statuses(payer, format_pacs_008((1, "5"))) == ["ACSC"]
         assert read_final_statuses(payee, first) == ["ACSC"]
-        count = liar.lie_counts[CREDIT]
-
-        def has_searched_for_credit():
-            # Only the path that sends a request searches, and the liar alters half of the searches.
-            assert read_final_statuses(payee, repeat) == ["ACSC"]
-            return liar.lie_counts[CREDIT] > count
-
-        wait_until(has_searched_for_credit)
+        wait_until(lambda: network.create_client(1).look_up_reference("R1"))
+        wait_until(lambda: count_records() == 1)
+        assert read_final_statuses(payee, repeat) == ["ACSC"]
+        # A renewal adds a copy of the record.
+        wait_until(lambda: count_records() == 2)

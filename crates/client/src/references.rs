@@ -73,28 +73,39 @@ impl Client {
         subjects: &[StatusSubject],
         min_height: Height,
     ) -> Result<Vec<PaymentStatus>, ClientError> {
-        let (encrypted, mut result) = (self.encrypt_subjects(subjects).await?, Vec::new());
-        // No valid answer is empty, so the loop ends.
-        while result.len() < subjects.len() {
-            let subjects = encrypted[result.len()..].to_vec();
-            let mut poll = ReplicaPoll::new(self, QueryKind::PaymentStatuses { subjects });
-            let threshold = poll.get_threshold(Threshold::ExecutionResult);
-            result.extend(loop {
-                poll.receive_result().await?;
-                let answers = poll.list_answers().into_iter().filter_map(|answer| match answer {
-                    QueryAnswer::PaymentStatuses { height, statuses } if *height >= min_height => {
-                        Some(&statuses[..])
-                    }
-                    _ => None,
-                });
-                if let Some(statuses) = combine_answers(&Vec::from_iter(answers), threshold) {
-                    break statuses;
-                }
-            });
+        let mut statuses = Vec::new();
+        while statuses.len() < subjects.len() {
+            let remaining = &subjects[statuses.len()..];
+            statuses.extend(self.read_first_statuses(remaining, min_height).await?);
         }
+        Ok(statuses)
+    }
+
+    /// Like [`Self::read_payment_statuses`], with one query of 1 to [`MAX_STATUS_SUBJECTS`] subjects.
+    /// A replica limits its searches, so the result may cover only the first ones, but is never empty.
+    pub async fn read_first_statuses(
+        &self,
+        subjects: &[StatusSubject],
+        min_height: Height,
+    ) -> Result<Vec<PaymentStatus>, ClientError> {
+        let kind = QueryKind::PaymentStatuses { subjects: self.encrypt_subjects(subjects).await? };
+        let mut poll = ReplicaPoll::new(self, kind);
+        let threshold = poll.get_threshold(Threshold::ExecutionResult);
+        let statuses = loop {
+            poll.receive_result().await?;
+            let answers = poll.list_answers().into_iter().filter_map(|answer| match answer {
+                QueryAnswer::PaymentStatuses { height, statuses } if *height >= min_height => {
+                    Some(&statuses[..])
+                }
+                _ => None,
+            });
+            if let Some(statuses) = combine_answers(&Vec::from_iter(answers), threshold) {
+                break statuses;
+            }
+        };
         Ok(subjects
             .iter()
-            .zip(result)
+            .zip(statuses)
             .map(|(subject, status)| self.resolve_status(subject, status))
             .collect())
     }

@@ -12,6 +12,7 @@ use wulan_types::{
 use crate::early_receipts::EarlyReceipts;
 use crate::job::Task;
 use crate::peers::Peers;
+use crate::queries::SearchCache;
 use crate::tick::{MAX_TICK_INTERVAL, TickController, compute_block_interval};
 use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
@@ -34,6 +35,7 @@ pub(crate) struct Context {
     pub fetches: FetchScheduler,
     /// The absent blocks that no peer supplies.
     pub unavailable_heights: rangemap::RangeInclusiveSet<Height>,
+    pub search_cache: SearchCache,
     pub actions: Vec<Action>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
@@ -77,6 +79,7 @@ impl Context {
             peers: Peers::new(replica_count),
             fetches: FetchScheduler::new(replica_count),
             unavailable_heights: Default::default(),
+            search_cache: SearchCache::default(),
             actions: Vec::new(),
             stop_reason: None,
             load_meter: LoadMeter::default(),

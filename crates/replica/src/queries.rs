@@ -25,6 +25,7 @@ use self::feed::FeedRead;
 use self::incomplete::Draft;
 pub(crate) use self::incomplete::IncompleteAnswer;
 use self::receipts::ReceiptDraft;
+pub(crate) use self::references::SearchCache;
 use self::references::{HistorySearch, SearchProgress, StatusQuery};
 use self::resolutions::{ResolutionRead, ResolutionWait};
 use self::statements::SummaryRead;
@@ -310,9 +311,10 @@ impl ReadKind {
                 ref unavailable_heights,
                 ref mut progress,
             } => {
-                let position = HistorySearch::new(history, access, certified_height)?
-                    .exclude_heights(unavailable_heights.clone())
-                    .find_credit(payer_bank, reference, progress)?;
+                let excluded_heights = unavailable_heights.clone();
+                let position =
+                    HistorySearch::new(history, access, certified_height, excluded_heights)?
+                        .find_credit(payer_bank, reference, progress)?;
                 create_payment_answer(
                     &read_certified_block(history, position.height)?,
                     position.index,

@@ -5,14 +5,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::try_join_all;
+use strum::EnumCount;
 use tokio::sync::{OnceCell, Semaphore};
 use wulan_client::{ClientError, FetchedReceipts};
 use wulan_payment_file::iso20022::MessageKind;
 use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
     AccountId, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
-    MAX_STATUS_SUBJECTS, Operation, PaymentStatus, Receipt, Remittance, Request, ReservationAnswer,
-    StatusSubject,
+    MAX_STATUS_SUBJECTS, Micros, Operation, PaymentDate, PaymentStatus, Receipt, Refusal,
+    Remittance, Request, ReservationAnswer, StatusSubject,
 };
 
 use super::batcher::Batcher;
@@ -26,13 +27,46 @@ const MAX_CONCURRENT_BATCHES: usize = 8;
 /// Each may have a remittance of 128 KiB.
 const MAX_BATCH_RECEIPTS: usize = 100;
 
+/// What a replica may search the history for. A query is as slow as its slowest subject, so only
+/// subjects of one kind share a batch.
+#[derive(Clone, Copy, EnumCount)]
+enum SearchKind {
+    /// Nothing: the records decide.
+    Undated,
+    /// A dropped instant record, or the result of an expired payment.
+    Standard,
+    /// The result of an expired payment.
+    Instant,
+    /// The copy of a transaction. Most have a record.
+    OwnReference,
+    /// The original of an enquiry or a recall, which may be any text.
+    OriginalReference,
+}
+
+impl SearchKind {
+    fn from_subject(subject: &StatusSubject, kind: MessageKind) -> Self {
+        match subject {
+            StatusSubject::Payment { transfer, .. } => match transfer.terms.date {
+                None => Self::Undated,
+                Some(PaymentDate::Day(_)) => Self::Standard,
+                Some(PaymentDate::AcceptedAt(_)) => Self::Instant,
+            },
+            StatusSubject::List(_) => Self::Undated,
+            StatusSubject::Reference(_) if kind.is_transfer() || kind == MessageKind::Return => {
+                Self::OwnReference
+            }
+            StatusSubject::Reference(_) => Self::OriginalReference,
+        }
+    }
+}
+
 /// What the messages of a gateway share.
 pub(super) struct SharedQueues {
     terminal: Arc<Terminal>,
     search_permits: Semaphore,
     /// An answer has a deadline, so no other message's search may delay it.
     answer_search_permits: Semaphore,
-    statuses: Batcher<(StatusSubject, Height), PaymentStatus>,
+    statuses: [Batcher<(StatusSubject, Height), PaymentStatus>; SearchKind::COUNT],
     receipts: Batcher<EntryPosition, Result<Option<Receipt>, ClientError>>,
     answers: Batcher<ReservationAnswer, Receipt>,
 }
@@ -45,10 +79,20 @@ impl SharedQueues {
         };
         let [select_status_client, select_receipt_client, select_answer_client] =
             [(); 3].map(|()| select_client());
-        let read_statuses = move |inputs: Vec<(StatusSubject, Height)>| {
+        let read_statuses = move |is_resumable: bool, inputs: Vec<(StatusSubject, Height)>| {
             let (subjects, heights): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
             let (client, height) = (select_status_client(), heights.into_iter().max().unwrap_or(0));
-            async move { client.read_payment_statuses(subjects.into_iter(), height).await }
+            async move {
+                match client.read_first_statuses(&subjects, height).await {
+                    // The replicas continue these searches, while other subjects would start anew.
+                    Err(ClientError::Timeout | ClientError::Refused(Refusal::Busy))
+                        if is_resumable =>
+                    {
+                        Ok(Vec::new())
+                    }
+                    result => result,
+                }
+            }
         };
         let fetch_receipts = move |positions: Vec<EntryPosition>| {
             let client = select_receipt_client();
@@ -71,7 +115,12 @@ impl SharedQueues {
             terminal,
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
             answer_search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
-            statuses: Batcher::new(MAX_STATUS_SUBJECTS, MAX_CONCURRENT_BATCHES, read_statuses),
+            statuses: std::array::from_fn(|index| {
+                let read_statuses = read_statuses.clone();
+                let run_batch =
+                    move |inputs| read_statuses(index == SearchKind::Standard as usize, inputs);
+                Batcher::new(MAX_STATUS_SUBJECTS, MAX_CONCURRENT_BATCHES, run_batch)
+            }),
             receipts: Batcher::new(MAX_BATCH_RECEIPTS, MAX_CONCURRENT_BATCHES, fetch_receipts),
             answers: Batcher::new(MAX_ANSWERS, Semaphore::MAX_PERMITS, send_answers),
         })
@@ -84,6 +133,7 @@ struct MessageState {
     search_permits: Semaphore,
     current_height: OnceCell<Height>,
     bank_count: OnceCell<u16>,
+    standard_lifetime: OnceCell<Micros>,
 }
 
 #[derive(Clone)]
@@ -92,8 +142,18 @@ pub(super) struct MessageLedger(Arc<MessageState>);
 impl MessageLedger {
     pub fn new(queues: Arc<SharedQueues>, kind: MessageKind) -> Self {
         let search_permits = Semaphore::new(MAX_MESSAGE_SEARCHES);
-        let (current_height, bank_count) = Default::default();
-        Self(MessageState { queues, kind, search_permits, current_height, bank_count }.into())
+        let (current_height, bank_count, standard_lifetime) = Default::default();
+        Self(
+            MessageState {
+                queues,
+                kind,
+                search_permits,
+                current_height,
+                bank_count,
+                standard_lifetime,
+            }
+            .into(),
+        )
     }
 
     pub fn select_ledger(&self) -> &ClusterLedger {
@@ -116,6 +176,12 @@ impl MessageLedger {
         let read_count =
             async || Ok(self.select_ledger().client.read_participants().await?.banks.len() as u16);
         self.0.bank_count.get_or_try_init(read_count).await.copied()
+    }
+
+    pub async fn read_standard_lifetime(&self) -> Result<Micros, ClientError> {
+        let client = &self.select_ledger().client;
+        let read_lifetime = async || Ok(client.read_reference_rules().await?.standard_lifetime_us);
+        self.0.standard_lifetime.get_or_try_init(read_lifetime).await.copied()
     }
 
     /// Returns the height of a read that was ordered after the message arrived. A replica that has
@@ -162,8 +228,11 @@ impl Ledger for MessageLedger {
         subjects: impl Iterator<Item = StatusSubject> + Send,
         min_height: Height,
     ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send {
-        let batcher = &self.0.queues.statuses;
-        try_join_all(Vec::from_iter(subjects.map(|own| batcher.submit_input((own, min_height)))))
+        let submit_subject = |subject| {
+            let kind = SearchKind::from_subject(&subject, self.0.kind);
+            self.0.queues.statuses[kind as usize].submit_input((subject, min_height))
+        };
+        try_join_all(Vec::from_iter(subjects.map(submit_subject)))
     }
 
     async fn fetch_payment(&self, position: EntryPosition) -> Result<Option<Entry>, ClientError> {

@@ -1,6 +1,6 @@
 //! Finds the payment that a transaction is about, and compares it with all that the transaction states.
 
-use anyhow::Result;
+use anyhow::{Result, anyhow};
 use futures_util::future::try_join_all;
 use jiff::Timestamp;
 use wulan_client::ClientError;
@@ -22,6 +22,15 @@ const MIN_REUSE_DELAY: Micros = 30 * SECOND;
 pub(super) fn may_be_reused(receipt: &Receipt) -> bool {
     let now = Timestamp::now().as_microsecond().unsigned_abs();
     receipt.certificate.header.ledger_time + MIN_REUSE_DELAY < now
+}
+
+fn convert_search_error(error: ClientError) -> anyhow::Error {
+    match error {
+        ClientError::Refused(Refusal::TooOld) | ClientError::ArchivesUnavailable { .. } => {
+            anyhow!("an excluded block may have another credit with that id; state the position")
+        }
+        error => error.into(),
+    }
 }
 
 /// Why a search has no payment.
@@ -131,7 +140,8 @@ impl MessageRun {
             .filter_map(|own| Some((original.payer_bank?, own)));
         let searches = names
             .map(|(bank, reference)| self.ledger.run_search(client.find_credit(bank, reference)));
-        let mut receipts = try_join_all(Vec::from_iter(searches)).await?.into_iter().flatten();
+        let results = try_join_all(Vec::from_iter(searches)).await.map_err(convert_search_error)?;
+        let mut receipts = results.into_iter().flatten();
         Ok(match (receipts.next(), receipts.next()) {
             (Some(receipt), None) => Ok(*receipt),
             (Some(_), Some(_)) => Err(Miss::OtherPayment(Fault::new("NARR", AMBIGUITY))),
@@ -213,10 +223,8 @@ impl MessageRun {
         if !original.may_precede(later.certificate.header.ledger_time) {
             return Ok(None);
         }
-        Ok(self
-            .ledger
-            .run_search(self.ledger.select_ledger().client.find_earlier_credit(later))
-            .await?)
+        let search = self.ledger.select_ledger().client.find_earlier_credit(later);
+        self.ledger.run_search(search).await.map_err(convert_search_error)
     }
 
     /// Like [`Self::find_row`], for `latest` and the earlier credits under its reference.

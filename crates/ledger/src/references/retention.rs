@@ -70,11 +70,9 @@ impl State {
     }
 
     /// Returns the times of the instant records that would bind the standard ISO 20022 transaction of
-    /// `claim`, but were dropped early. A search reads every segment of those times, so for a UUID they
-    /// begin only a day before its date.
+    /// `claim`, but were dropped early. Their start changes once a day, so that a search can be resumed.
     pub(super) fn find_dropped_times(&self, bank: BankId, claim: &Claim) -> Option<Range<Micros>> {
-        let (Claim::Payment(payment), Some(PaymentDate::Day(day))) = (claim, claim.get_date())
-        else {
+        let (Claim::Payment(payment), Some(PaymentDate::Day(_))) = (claim, claim.get_date()) else {
             return None;
         };
         if !self.rules.retains_instant_records
@@ -84,10 +82,11 @@ impl State {
             return None;
         }
         let [standard, instant] = Lifetime::ALL.map(|lifetime| TableId { bank, lifetime });
-        let day_start = self.totals.reference_policy.get_time_zone(day).get_day_start(day);
-        let start = (day_start.saturating_sub(DAY).max(self.compute_binding_time(claim)))
-            .max(self.get_horizon(standard).saturating_sub(MAX_DAY_LENGTH));
-        Some(start..self.get_retention_horizon(instant)).filter(|times| !times.is_empty())
+        let (binding_time, end) =
+            (self.compute_binding_time(claim), self.get_retention_horizon(instant));
+        let full_horizon = self.get_horizon(standard).saturating_sub(MAX_DAY_LENGTH);
+        (binding_time.max(full_horizon) < end)
+            .then(|| binding_time.max(full_horizon - full_horizon % DAY)..end)
     }
 }
 

@@ -147,6 +147,26 @@ fn the_oldest_records_beyond_the_standard_capacity_are_dropped() {
     assert_eq!(fixture.run_at(time + 1, &create_dated(1, "new", 1)), Settled);
 }
 
+#[test]
+fn a_standard_transaction_is_searched_for_in_all_times_that_would_bind_it() {
+    let find_times = |fixture: &Fixture, reference, day| {
+        let tag = ContentTag { rule: ContentRule::ISO_TRANSACTION, digest: Digest::default() };
+        let operation = create_dated(1, reference, day);
+        let terms = PaymentTerms { content_tag: Some(tag), ..operation.get_terms() };
+        let subject = StatusSubject::from_operation(&operation.with_terms(terms)).unwrap();
+        fixture.ledger.look_up_status(ACCESS, subject, fixture.time).unwrap().dropped_times
+    };
+    let (mut fixture, end) = (create_overflowing_fixture(), DAY + 127 * SECOND + 1);
+    for (day, uetr_times, id_times) in
+        [(1, Some(0..end), Some(DAY..end)), (8, Some(0..end), None), (10, None, None)]
+    {
+        fixture.time = day as Micros * DAY + HOUR;
+        fixture.commit_requests(&[]);
+        assert_eq!(find_times(&fixture, UETR, day), uetr_times, "day {day}");
+        assert_eq!(find_times(&fixture, "1", day), id_times, "day {day}");
+    }
+}
+
 /// What remains of B810.
 #[test]
 #[should_panic(expected = "the payment has settled twice")]

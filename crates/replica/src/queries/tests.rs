@@ -9,6 +9,7 @@ use wulan_storage::history::{BlockMatches, IndexKey};
 use wulan_types::testing::{TestChain, TestCluster, create_transfer_entry};
 use wulan_types::*;
 
+use super::references::DroppedSearch;
 use super::*;
 
 const LATEST_HEIGHT: Height = 1_000;
@@ -21,6 +22,7 @@ struct SlowHistory {
     time: AtomicU64,
     /// These heights are missing before that time.
     gap: (std::ops::Range<Height>, Micros),
+    excluded_heights: RangeInclusiveSet<Height>,
 }
 
 impl SlowHistory {
@@ -28,7 +30,18 @@ impl SlowHistory {
         let mut chain = TestChain::new(TestCluster::new(4), 0);
         (1..=LATEST_HEIGHT)
             .for_each(|height| chain.append_block(height, vec![create_entry(height)]));
-        Self { chain, watermark, time: 0.into(), gap: (0..0, 0) }
+        Self {
+            chain,
+            watermark,
+            time: 0.into(),
+            gap: (0..0, 0),
+            excluded_heights: RangeInclusiveSet::new(),
+        }
+    }
+
+    fn exclude_heights(self, heights: RangeInclusive<Height>) -> Self {
+        let gap = (*heights.start()..heights.end() + 1, Micros::MAX);
+        Self { gap, excluded_heights: [heights].into(), ..self }
     }
 
     /// Returns the first stored height from `height` on.
@@ -53,7 +66,11 @@ impl SlowHistory {
         let mut progress = SearchProgress::default();
         loop {
             let (result, duration) = self.run_job(false, |history| {
-                search(&mut HistorySearch::new(history, access, LATEST_HEIGHT)?, &mut progress)
+                let excluded = self.excluded_heights.clone();
+                search(
+                    &mut HistorySearch::new(history, access, LATEST_HEIGHT, excluded)?,
+                    &mut progress,
+                )
             });
             assert!(duration <= 2 * CALL_TIME, "one job took {duration} µs");
             match result {
@@ -128,6 +145,14 @@ fn find_reference(history: &SlowHistory, reference: &str) -> Result<PaymentStatu
     })
 }
 
+fn find_expired_payment(history: &SlowHistory) -> Result<PaymentStatus, Refusal> {
+    let subject =
+        StatusSubject::from_operation(&create_payment("PAID", Outcome::Settled).operation);
+    history.run_search(0, |search, progress| {
+        search.find_status(subject.as_ref().unwrap(), RecordStatus::Expired(0..=DAY), progress)
+    })
+}
+
 #[test]
 fn long_searches_pause_and_end_with_the_true_result() {
     let (history, position) = (create_repeated_payment(), EntryPosition { height: 7, index: 0 });
@@ -139,12 +164,7 @@ fn long_searches_pause_and_end_with_the_true_result() {
         });
         assert_eq!(credit, expected);
     }
-    let subject =
-        StatusSubject::from_operation(&create_payment("PAID", Outcome::Settled).operation);
-    let first_result = history.run_search(0, |search, progress| {
-        search.find_status(subject.as_ref().unwrap(), RecordStatus::Expired(0..=DAY), progress)
-    });
-    assert_eq!(first_result, Ok(PaymentStatus::Settled(position)));
+    assert_eq!(find_expired_payment(&history), Ok(PaymentStatus::Settled(position)));
 }
 
 #[test]
@@ -157,15 +177,71 @@ fn search_that_meets_a_gap_is_refused() {
 fn search_for_a_credit_passes_over_excluded_blocks() {
     // The last gap may hide a later credit.
     for (gap, expected) in
-        [(2..5, Ok(7)), (4..10, Err(Refusal::NotAuthorized)), (22..31, Err(Refusal::NotReady))]
+        [(2..=4, Ok(7)), (4..=9, Err(Refusal::NotAuthorized)), (22..=30, Err(Refusal::TooOld))]
     {
-        let history = SlowHistory { gap: (gap.clone(), Micros::MAX), ..create_repeated_payment() };
+        let history = create_repeated_payment().exclude_heights(gap);
         let credit = history.run_search(1, |search, progress| {
-            search.exclude_heights([gap.start..=gap.end - 1].into());
             search.find_credit(BankId(0), &"PAID".parse().unwrap(), progress)
         });
         assert_eq!(credit.map(|position| position.height), expected);
     }
+}
+
+#[test]
+fn search_for_a_status_passes_over_excluded_blocks() {
+    let settled = PaymentStatus::Settled(EntryPosition { height: 7, index: 0 });
+    for (gap, latest_status, first_status) in [
+        (1..=3, settled, settled),
+        (4..=9, PaymentStatus::Unused, PaymentStatus::Expired),
+        (22..=30, PaymentStatus::NotComparable, settled),
+    ] {
+        let history = create_repeated_payment().exclude_heights(gap);
+        assert_eq!(find_reference(&history, "PAID"), Ok(latest_status));
+        assert_eq!(find_expired_payment(&history), Ok(first_status));
+    }
+}
+
+#[test]
+fn rejection_is_no_result_if_an_excluded_block_may_have_the_settlement() {
+    let history = SlowHistory::new(1, |height| {
+        let reference = if height == 7 { "PAID" } else { "OTHER" };
+        let mut entry = create_payment(reference, Outcome::Rejected(Rejection::InsufficientFunds));
+        let terms = PaymentTerms { is_rejection_final: true, ..Default::default() };
+        entry.operation = entry.operation.with_terms(terms);
+        entry
+    });
+    assert!(matches!(find_expired_payment(&history), Ok(PaymentStatus::Rejected { .. })));
+    assert_eq!(find_expired_payment(&history.exclude_heights(22..=30)), Ok(PaymentStatus::Expired));
+}
+
+#[test]
+fn search_for_dropped_records_continues_in_the_next_query() {
+    let history = SlowHistory::new(1, |height| {
+        let reference = if height == 900 { "PAID" } else { "OTHER" };
+        let mut entry = create_payment(reference, Outcome::Settled);
+        let terms = PaymentTerms { date: Some(PaymentDate::AcceptedAt(1)), ..Default::default() };
+        entry.operation = entry.operation.with_terms(terms);
+        entry
+    });
+    let cache = SearchCache::default();
+    // A query is abandoned after 500 jobs, and both searches need about 2,400.
+    let run_query = |times: std::ops::Range<Micros>| {
+        let mut searches = ["PAID", "NEW"]
+            .map(|own| DroppedSearch::new(BankId(0), own.parse().unwrap(), times.clone()));
+        let access = Access { bank: BankId(0), is_admin: true, permissions: Default::default() };
+        let mut run_job = |timed: &TimedHistory| {
+            let mut search =
+                HistorySearch::new(timed, access, LATEST_HEIGHT, Default::default()).unwrap();
+            DroppedSearch::run_searches(&mut searches, &mut search, &cache).is_ok()
+        };
+        let has_ended = (0..500).any(|_| history.run_job(false, &mut run_job).0);
+        has_ended.then(|| searches.map(|own| own.status.unwrap()))
+    };
+    assert_eq!(run_query(1..900), None);
+    let find_statuses = |end| (0..10).find_map(|_| run_query(1..end));
+    assert_eq!(find_statuses(900), Some([PaymentStatus::Unused; 2]));
+    assert_eq!(find_statuses(901), Some([PaymentStatus::NeedsRenewal, PaymentStatus::Unused]));
+    assert_eq!(run_query(1..901), find_statuses(901));
 }
 
 #[test]

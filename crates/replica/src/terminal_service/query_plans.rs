@@ -345,8 +345,9 @@ impl TerminalService {
                 inputs.require_current_state()?;
                 let (ledger, height) = (inputs.ledger, inputs.certified_height);
                 let excluded = context.unavailable_heights.clone();
+                let cache = context.search_cache.clone();
                 return StatusQuery::create_plan(
-                    ledger, height, unix_time, access, subjects, excluded,
+                    ledger, height, unix_time, access, subjects, excluded, cache,
                 );
             }
             QueryKind::PaymentReceipt { position } if position.height > inputs.certified_height => {

@@ -34,9 +34,14 @@ impl BlockScan {
         Self { key, is_latest_first, earlier_heights, heights, found_heights: VecDeque::new() }
     }
 
-    /// Continues the current range after `last_height`.
-    pub fn skip_heights(&mut self, last_height: Height) {
-        self.heights.start = self.heights.start.max(last_height + 1);
+    /// Continues the current range at `next_height`, unless it is further.
+    pub fn skip_heights(&mut self, next_height: Height) {
+        self.heights.start = self.heights.start.max(next_height);
+    }
+
+    /// Returns the height below which a scan upwards has listed all blocks.
+    pub fn get_next_height(&self) -> Height {
+        self.found_heights.front().copied().unwrap_or(self.heights.start)
     }
 
     /// Makes at most one search in the index. It omits what was pruned during the scan.

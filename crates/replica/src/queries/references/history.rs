@@ -8,8 +8,8 @@ use wulan_ledger::RecordStatus;
 use wulan_storage::history::{HistoryReader, IndexKey, ReadError};
 use wulan_types::{
     Access, BankId, Block, DAY, Entry, EntryPosition, Height, MILLISECOND, Micros, Operation,
-    Outcome, PaymentDate, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal,
-    Rejection, StatementRow, StatusSubject,
+    Outcome, PaymentStatus, PaymentView, RecordedContent, Reference, Refusal, Rejection,
+    StatementRow, StatusSubject,
 };
 
 use super::block_scan::{BlockScan, ScanStep};
@@ -101,6 +101,8 @@ pub(crate) struct SearchProgress {
     /// The verdict that holds unless a further block has a decisive one.
     provisional_verdict: Option<PaymentStatus>,
     uncompared: Option<RecordedContent>,
+    /// Whether the scan covers an excluded block.
+    has_gap: bool,
     /// Whether the reference has settled under another content rule.
     has_other_settlement: bool,
 }
@@ -114,6 +116,7 @@ pub(crate) struct HistorySearch<'a> {
     /// The rows of one file are mostly in the same block.
     latest_block: Option<Arc<Block>>,
     has_run_step: bool,
+    /// Nothing ever supplies these blocks, so a search passes over them, like over pruned ones.
     excluded_heights: RangeInclusiveSet<Height>,
 }
 
@@ -122,6 +125,7 @@ impl<'a> HistorySearch<'a> {
         history: &'a TimedHistory<'a>,
         access: Access,
         certified_height: Height,
+        excluded_heights: RangeInclusiveSet<Height>,
     ) -> Result<Self, Refusal> {
         let (watermark, latest_height) = history.get_heights().into_inner();
         if latest_height < certified_height {
@@ -135,14 +139,8 @@ impl<'a> HistorySearch<'a> {
             oldest_height,
             latest_block,
             has_run_step: false,
-            excluded_heights: RangeInclusiveSet::new(),
+            excluded_heights,
         })
-    }
-
-    /// Makes the search pass over the lost blocks at `excluded_heights`, like over pruned ones.
-    pub fn exclude_heights(&mut self, excluded_heights: RangeInclusiveSet<Height>) -> &mut Self {
-        self.excluded_heights = excluded_heights;
-        self
     }
 
     /// Completes what the records say of `subject`.
@@ -173,6 +171,10 @@ impl<'a> HistorySearch<'a> {
         result
     }
 
+    fn has_excluded_block_from(&self, height: Height) -> bool {
+        self.excluded_heights.overlaps(&(height..=self.certified_height.max(height)))
+    }
+
     fn read_block(&mut self, height: Height) -> Result<Arc<Block>, Refusal> {
         let block = match self.latest_block.take_if(|block| block.header.height == height) {
             Some(block) => block,
@@ -193,27 +195,41 @@ impl<'a> HistorySearch<'a> {
         BlockScan::new(key, heights, first_height.is_none())
     }
 
+    pub(super) fn run_step(&mut self, scan: &mut BlockScan) -> Result<ScanStep, ReadFailure> {
+        if std::mem::replace(&mut self.has_run_step, true)
+            && self.history.measure_duration() >= TIME_SLICE
+        {
+            return Err(ReadFailure::Paused);
+        }
+        let step = scan.run_step(self.history, self.oldest_height);
+        if let Err(ReadError::Missing { height }) = step
+            && let Some(heights) = self.excluded_heights.get(&height)
+        {
+            scan.skip_heights(heights.end() + 1);
+            return Ok(ScanStep::Searched);
+        }
+        Ok(step.map_err(get_refusal)?)
+    }
+
     /// Returns `None` only after the whole scan.
     fn find_next_height(&mut self, scan: &mut BlockScan) -> Result<Option<Height>, ReadFailure> {
         loop {
-            if std::mem::replace(&mut self.has_run_step, true)
-                && self.history.measure_duration() >= TIME_SLICE
-            {
-                return Err(ReadFailure::Paused);
-            }
-            let step = scan.run_step(self.history, self.oldest_height);
-            if let Err(ReadError::Missing { height }) = step
-                && let Some(heights) = self.excluded_heights.get(&height)
-            {
-                scan.skip_heights(*heights.end());
-                continue;
-            }
-            match step.map_err(get_refusal)? {
+            match self.run_step(scan)? {
                 ScanStep::Block(height) => return Ok(Some(height)),
                 ScanStep::Searched => {}
                 ScanStep::End => return Ok(None),
             }
         }
+    }
+
+    /// Returns the retained heights of `times`. Only the last one can have a later time.
+    pub(super) fn find_heights(
+        &self,
+        times: &Range<Micros>,
+    ) -> Result<RangeInclusive<Height>, Refusal> {
+        // If missing blocks precede the end, a scan must reach the first one and fail.
+        let last_height = self.find_first_height(times.end)?.min(self.certified_height);
+        Ok(self.find_first_height(times.start)?..=last_height)
     }
 
     /// Returns a retained height below which no block has a ledger time of `time` or later.
@@ -226,7 +242,7 @@ impl<'a> HistorySearch<'a> {
     }
 
     /// Lists the bank's entries with `reference` in one block.
-    fn list_rows(
+    pub(super) fn list_rows(
         &mut self,
         reference: &Reference,
         height: Height,
@@ -254,6 +270,7 @@ impl<'a> HistorySearch<'a> {
             scan,
             provisional_verdict: undated_verdict,
             uncompared,
+            has_gap,
             has_other_settlement,
         } = progress;
         let reference = &payment.transfer.reference;
@@ -266,6 +283,7 @@ impl<'a> HistorySearch<'a> {
                     // An undated request may have carried the payment on its date in any time zone.
                     None => self.find_first_height(times.start().saturating_sub(DAY))?,
                 };
+                *has_gap = self.has_excluded_block_from(first_height);
                 scan.insert(self.create_scan(self.access.bank, reference, Some(first_height)))
             }
         };
@@ -290,6 +308,10 @@ impl<'a> HistorySearch<'a> {
                     *outcome == Outcome::Settled && rule != Some(payment.get_content_rule());
             }
         }
+        // A lost block may have the settlement.
+        if *has_gap && uncompared.is_none_or(|own| own.rejection.is_some()) {
+            return Ok(PaymentStatus::Expired);
+        }
         // A settlement that may be this payment's prevails over a rejection.
         if let Some(recorded) =
             uncompared.filter(|own| own.rejection.is_none() || undated_verdict.is_none())
@@ -301,36 +323,6 @@ impl<'a> HistorySearch<'a> {
         let late_status =
             PaymentStatus::Rejected { reason: Rejection::ReturnWindowEnded, position: None };
         Ok(undated_verdict.or(is_absent.then_some(late_status)).unwrap_or(PaymentStatus::Expired))
-    }
-
-    /// Returns `NeedsRenewal` if an instant payment of `times` has a verdict under `reference`.
-    pub(in crate::queries) fn find_dropped_record(
-        &mut self,
-        reference: &Reference,
-        times: &Range<Micros>,
-        progress: &mut SearchProgress,
-    ) -> Result<PaymentStatus, ReadFailure> {
-        let scan = match &mut progress.scan {
-            Some(scan) => scan,
-            scan @ None => {
-                let key = IndexKey::Reference(self.access.bank, reference.clone());
-                // If missing blocks precede the end, the scan must reach the first one and fail.
-                let last_height = self.find_first_height(times.end)?.min(self.certified_height);
-                let heights = self.find_first_height(times.start)?..last_height + 1;
-                scan.insert(BlockScan::new(key, heights, false))
-            }
-        };
-        let is_instant_verdict = |StatementRow { entry, ledger_time, .. }: &StatementRow| {
-            matches!(entry.operation.get_terms().date, Some(PaymentDate::AcceptedAt(_)))
-                && times.contains(ledger_time)
-                && entry.is_verdict()
-        };
-        let mut is_found = false;
-        while !is_found && let Some(height) = self.find_next_height(scan)? {
-            is_found = self.list_rows(reference, height)?.iter().any(is_instant_verdict);
-        }
-        progress.scan = None;
-        Ok(if is_found { PaymentStatus::NeedsRenewal } else { PaymentStatus::Unused })
     }
 
     /// Finds the latest credit or reservation that `payer_bank` has paid to the key's accounts.
@@ -354,10 +346,8 @@ impl<'a> HistorySearch<'a> {
             if let Some(index) = self.read_block(height)?.entries.iter().rposition(is_credit) {
                 progress.scan = None;
                 // A lost block may have a later credit with this reference, unless it is a UUID.
-                if !reference.is_uuid()
-                    && self.excluded_heights.overlaps(&(height..=self.certified_height))
-                {
-                    return Err(Refusal::NotReady.into());
+                if !reference.is_uuid() && self.has_excluded_block_from(height) {
+                    return Err(Refusal::TooOld.into());
                 }
                 return Ok(EntryPosition { height, index: index as u32 });
             }
@@ -380,6 +370,11 @@ impl<'a> HistorySearch<'a> {
             for verdict in rows.filter_map(get_verdict) {
                 match (*status, verdict) {
                     (_, PaymentStatus::NotComparable) => *status = verdict,
+                    (_, PaymentStatus::Settled(_)) if reference.is_uuid() => return Ok(verdict),
+                    // A lost block may have a later verdict.
+                    _ if self.has_excluded_block_from(height) => {
+                        return Ok(PaymentStatus::NotComparable);
+                    }
                     (PaymentStatus::Unused, _) | (_, PaymentStatus::Settled(_)) => {
                         return Ok(verdict);
                     }

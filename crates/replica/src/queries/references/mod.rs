@@ -1,6 +1,7 @@
 //! Queries about payments, as of the state in which they arrived.
 
 mod block_scan;
+mod dropped_records;
 mod history;
 
 use rangemap::RangeInclusiveSet;
@@ -10,6 +11,8 @@ use wulan_types::{
     Access, Height, MAX_STATUS_SUBJECTS, Micros, PaymentStatus, QueryAnswer, Refusal, StatusSubject,
 };
 
+pub(super) use self::dropped_records::DroppedSearch;
+pub(crate) use self::dropped_records::SearchCache;
 pub(super) use self::history::HistorySearch;
 pub(crate) use self::history::SearchProgress;
 use self::history::lacks_verdict;
@@ -26,11 +29,13 @@ pub(crate) struct StatusQuery {
     lookups: Vec<StatusLookup>,
     /// The lost blocks that a quorum has excluded.
     excluded_heights: RangeInclusiveSet<Height>,
-    /// What the records say of each lookup, once they are read.
+    cache: SearchCache,
+    /// What the records say of each lookup that the answer covers, once they are read.
     records: Vec<RecordStatus>,
+    /// In the order of their lookups.
+    dropped_searches: Vec<DroppedSearch>,
     /// Those of the first lookups.
     statuses: Vec<PaymentStatus>,
-    search_count: usize,
     progress: SearchProgress,
 }
 
@@ -43,6 +48,7 @@ impl StatusQuery {
         access: Access,
         subjects: &[StatusSubject],
         excluded_heights: RangeInclusiveSet<Height>,
+        cache: SearchCache,
     ) -> Result<Plan, Refusal> {
         if !(1..=MAX_STATUS_SUBJECTS).contains(&subjects.len()) {
             return Err(Refusal::Malformed);
@@ -51,15 +57,16 @@ impl StatusQuery {
             .iter()
             .map(|subject| ledger.look_up_status(access, subject.clone(), unix_time));
         let lookups = lookups.collect::<Option<_>>().ok_or(Refusal::NotAuthorized)?;
-        let (records, statuses, search_count, progress) = Default::default();
+        let (records, dropped_searches, statuses, progress) = Default::default();
         let query = Self {
             height,
             access,
             lookups,
             excluded_heights,
+            cache,
             records,
+            dropped_searches,
             statuses,
-            search_count,
             progress,
         };
         let mut statuses = Vec::new();
@@ -114,6 +121,30 @@ impl StatusQuery {
         self.lookups.iter().map(|lookup| lookup.find_status(&extents).ok()).collect()
     }
 
+    fn create_dropped_search(
+        &self,
+        lookup: &StatusLookup,
+        record: &RecordStatus,
+    ) -> Option<DroppedSearch> {
+        let StatusSubject::Payment { transfer, .. } = &lookup.subject else { return None };
+        let is_unused = *record == RecordStatus::Known(PaymentStatus::Unused);
+        let times = lookup.dropped_times.clone().filter(|_| is_unused)?;
+        Some(DroppedSearch::new(self.access.bank, transfer.reference.clone(), times))
+    }
+
+    /// Keeps the first of `records` that need at most [`MAX_SEARCH_COUNT`] searches.
+    fn plan_searches(&mut self, records: Vec<RecordStatus>) {
+        let mut search_count = 0;
+        for (lookup, record) in self.lookups.iter().zip(records) {
+            search_count += usize::from(self.get_final_status(lookup, &record).is_none());
+            if search_count > MAX_SEARCH_COUNT {
+                return;
+            }
+            self.dropped_searches.extend(self.create_dropped_search(lookup, &record));
+            self.records.push(record);
+        }
+    }
+
     /// After a failed read the terminal asks another replica.
     pub(super) fn read_answer(
         &mut self,
@@ -121,33 +152,23 @@ impl StatusQuery {
         history: &TimedHistory,
     ) -> Result<QueryAnswer, ReadFailure> {
         if self.records.is_empty() {
-            self.records = self.read_records(store).ok_or(Refusal::NotReady)?;
+            self.plan_searches(self.read_records(store).ok_or(Refusal::NotReady)?);
         }
-        let mut search = HistorySearch::new(history, self.access, self.height);
+        let mut search =
+            HistorySearch::new(history, self.access, self.height, self.excluded_heights.clone());
+        if !self.dropped_searches.is_empty() {
+            let search = search.as_mut().map_err(|reason| *reason)?;
+            DroppedSearch::run_searches(&mut self.dropped_searches, search, &self.cache)?;
+        }
         for (lookup, record) in self.lookups.iter().zip(&self.records).skip(self.statuses.len()) {
             let status = match self.get_final_status(lookup, record) {
                 Some(status) => status,
-                None if self.search_count == MAX_SEARCH_COUNT => break,
+                None if self.create_dropped_search(lookup, record).is_some() => {
+                    self.dropped_searches.remove(0).status.ok_or(Refusal::NotReady)?
+                }
                 None => {
                     let search = search.as_mut().map_err(|reason| *reason)?;
-                    let progress = &mut self.progress;
-                    let status = match (&lookup.subject, record, &lookup.dropped_times) {
-                        (
-                            StatusSubject::Payment { transfer, .. },
-                            RecordStatus::Known(PaymentStatus::Unused),
-                            Some(times),
-                        ) => search
-                            .exclude_heights(self.excluded_heights.clone())
-                            .find_dropped_record(&transfer.reference, times, progress)?,
-                        // These statuses can be final, so they pass over no lost block.
-                        _ => search.exclude_heights(RangeInclusiveSet::new()).find_status(
-                            &lookup.subject,
-                            record.clone(),
-                            progress,
-                        )?,
-                    };
-                    self.search_count += 1;
-                    status
+                    search.find_status(&lookup.subject, record.clone(), &mut self.progress)?
                 }
             };
             self.statuses.push(status);
