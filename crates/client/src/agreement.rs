@@ -269,6 +269,10 @@ impl<'a> ReplicaPoll<'a> {
             Refusal::TooOld => {
                 self.has_all_final_results() && self.has_final_reply(self.home_replica)
             }
+            // Release 0.5.0 always answers so, and any other replica may have the receipt.
+            Refusal::NotAuthorized if self.kind.find_later_credit().is_some() => {
+                self.has_all_prompt_results()
+            }
             _ => !reason.is_transient(),
         }
     }

@@ -8,7 +8,7 @@ use crate::{Client, ClientError};
 impl Client {
     /// Finds the latest credit, reservation or release to this bank that precedes `later`, and has its
     /// payer's bank and its reference. The receipt has no remittance. `None` means that f + 1 replicas
-    /// retain none, or run release 0.5.0.
+    /// retain none or run release 0.5.0, and that no other has promptly supplied one.
     pub async fn find_earlier_credit(
         &self,
         later: &Receipt,

@@ -92,6 +92,25 @@ async fn one_replica_can_neither_hide_nor_invent_an_earlier_credit() {
     }
 }
 
+#[tokio::test]
+async fn one_upgraded_replica_shows_an_earlier_credit() {
+    // The others refuse, like release 0.5.0.
+    for upgraded in 0..4 {
+        let mut credits = [None; 4];
+        credits[upgraded] = Some((5, 0, "RENT"));
+        // On a slow machine its answer can be late.
+        let find_credit = async { while find_earlier_height(credits).await != Some(5) {} };
+        assert!(tokio::time::timeout(TIMEOUT, find_credit).await.is_ok(), "{credits:?}");
+    }
+}
+
+/// What remains of B814: replicas of release 0.5.0 refuse although they have an earlier credit.
+#[tokio::test]
+#[should_panic(expected = "the earlier credit is missed")]
+async fn an_earlier_credit_is_found_without_an_upgraded_replica() {
+    assert!(find_earlier_height([None; 4]).await.is_some(), "the earlier credit is missed");
+}
+
 /// Returns whether the client finds a resolution at `height` that only the replicas in `holders` send.
 async fn has_resolution(holders: &'static [ReplicaId], height: Height) -> bool {
     let reservation = create_position(3);
