@@ -6,7 +6,7 @@
 
 **Rule.** `RJCT` needs a recorded rejection, a first entry that was read and whose comparable content differs, or a defect of the bytes with an unused reference and no expired date. All else is `PDNG`.
 
-This is every place in `gateway/src/messages` and `payment-file/src` that yields `RJCT` for a transaction of a message.
+"Pruned" includes a block whose archives are unavailable, or whose receipt cannot be confirmed. This is every place that yields `RJCT` for a transaction of a message.
 
 | Place | Status | Evidence |
 |---|---|---|
@@ -21,13 +21,16 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 | `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. |
 | `Derivation::find_record`, for a rejected entry | Its reason | That entry has the return's tag, or returns its credit under the reference that a claim of equal content names. |
 | `Derivation::find_claimed_result` | The ledger's reason | A claim of equal content names the reference, whose verified entry is a rejected return of the same credit. |
-| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element, or persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
+| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element or an oversized supplement, or persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
 | `reject_payment`, for a return without `RtrId` | Its fault | It sends no request. f + 1 replicas state an earlier record of an invalid transaction under its reference, whose verified entry has its content tag. |
-| `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, or has a comparable entry with another tag; and the stated date has not expired. |
+| `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, free again for the stated date, or has a comparable entry with another tag; no spelling with other spaces has its content; and the stated date has not expired. |
 | `reject_payment`, without a reference | The fault | The bytes have no id under which a copy could have been paid. |
 | `separate_returns` | `AM05` | An earlier transaction of the message has the same content and name of its credit, and no `RtrId`. That holds in any state of the directory. One with other content is first looked up, as above. |
 | `send_recall` | `CH17`, `FF01` | The receipt of a rejection that is recorded under the recall's reference. |
-| `reject_transaction`, for a recall | The fault | Its ids or its agents' elements are malformed, or no element names the payer, in any state of the ledger. |
+| `reject_transaction`, for a recall | The fault | Its ids or its agents' elements are malformed, or no element names the payer, in any state of the ledger. No element is ambiguous, and no name has inner white space. |
+| `find_earlier_return`, if the credit is not found | The earlier reason | The verified latest entry under its reference has its tag, and is a rejected return of any date, or the record of an invalid transaction that binds its date. |
+| `check_new_transactions`, for an irregular id in a file | The earlier reason, or `AM05` | As for an unrecorded `reject_payment`, at any height, but only with a verified entry. |
+| `apply_results`, in `migration` | The earlier one | The local results of a release before 0.5.0, which it then imports. |
 | `read_status`, `answer_credit` | The payment's | One of the first three rows, for an entry that matches every stated value. A date, or else `OrgnlMsgId`, counts only beside a `TxId` alone; a rejection has no message, so it answers no enquiry whose other ids come without a date. If the entry is pruned, its record has the stated position, or the stated reference and nothing else is stated that the entry could contradict. |
 | `prefer_return` | The return's | The same, for a return with that `RtrId`. The record of an invalid transaction counts only at a stated position, or if a credit has the stated UETR. |
 | A dry run, in `payment/plan.rs` | That of `DeadlinePassed` | None from the ledger: the row is unpaid, and its deadline has passed by the local clock. A dry run only predicts. |
@@ -37,7 +40,7 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 ### What the rule leaves open
 
 - An unrecorded rejection does not bind a corrected copy, nor see one that is still in flight.
-- A malformed copy without any valid date is rejected if its settlement is pruned and its record has expired.
+- A malformed copy without any valid date is rejected if its settlement is pruned or excluded, and its record has expired.
 - `AM05` concerns the content that was delivered. A return with an `RtrId` is other content once a position is added.
 - An enquiry with only a `TxId` gets the status of the latest payment with it, also if a later one is on its way.
 - A gateway of 0.5.0 answers `ACSC` for a copy with other attributes.
@@ -45,19 +48,22 @@ This is every place in `gateway/src/messages` and `payment-file/src` that yields
 
 ## Requests, files and reads
 
-The command line, Python and the gateway take these from the client, and add no evidence of their own.
+The command line, Python and the gateway take these from the client. A model that had not written either table has checked both against the code, and they include its corrections.
 
 | Place | Answer | Evidence |
 |---|---|---|
-| `Status::Rejected` of a command, `rejected` in Python | Exit code 3 | The verified receipt of a rejection, or of the verdict that the request repeats. A rejection that says nothing about other copies is inconclusive. |
+| `Status::Rejected` of a command, `rejected` in Python | Exit code 3 | The verified receipt of a rejection, or of the verdict that the request repeats. A rejection that says nothing about other copies is inconclusive. A lookup of a reference whose entry is pruned or imported has only f + 1 statuses, of any content and day. An undated return's `return_window_ended` needs f + 1 replicas that have every block since the credit, and no such return. |
+| `verify-receipt`, and `rejected` over HTTP | Exit code 3 | That request's receipt, which an HTTP caller must verify. |
+| `Confirmation::Refuted`, `find_statement_doubt` | `invalid`, exit code 6 | A block proof, or f + 1 members. |
+| The event `release` | The end of a reservation | A verified row of the feed. |
 | `accept`, `decline` | Exit code 3 | The verified receipt that has ended the reservation in the other way. |
-| A row of a payment file, in `Payer` | `rejected`, and exit code 3 for the run | A recorded rejection, or one that repeats after every earlier request has expired ([B816](bugs/b816-rejected-row-settles.md)). |
+| A row of a payment file, in `Payer` | `rejected`, and exit code 3 for the run | A recorded rejection, or one that repeats after every earlier request has expired ([B816](bugs/b816-rejected-row-settles.md)). Also a conflict, or f + 1 statuses of a record or of the history. |
 | A dry run of a file | Exit code 3 | It only predicts: the rows' statuses, and their deadlines by the local clock. |
-| `look_up_execution` | `never_executed` | f + 1 members have signed the absence with current keys, which each does only after the request's expiry. The id of an idempotent operation is inconclusive instead. |
+| `look_up_execution` | `never_executed` | f + 1 members have signed the absence with current keys, which each does only after the request's expiry. The id of an idempotent operation is inconclusive instead, if its signer has marked it so, as the SDKs do. |
 | `resolve_unexecuted` | `never_executed` | Those absences, or the verified receipt of another request with the id. Only an operation that is not idempotent gets it. |
 | `run_find_payment` | `not_found`, exit code 3 | Every block of the period is readable up to a known end, and has no settlement, open reservation or funding order with the reference. Another party's indexes do not count: the blocks are then verified ([B836](bugs/b836-find-payment-denies-settlements.md)). |
 | `classify_too_old` | `too_old` | f + 1 members have refused, every other member has given a final reply without the data, and a probe shows that the query was not too old by their clocks ([B841](bugs/b841-too-old-for-what-exists.md)). |
-| `GET /events` | 410 | That `too_old`. An absent member gives 503. |
+| `GET /events` | 410 | That `too_old`, for a block or for the first row's remittance. An absent member gives 503. |
 | A feed's row of a two-phase payment | A pruned remittance | That `too_old`, for its own block's query ([B840](bugs/b840-remittance-marked-as-pruned.md)). |
 
 A replica's own HTTP interface relays one replica's refusal, which is no verdict. `None` from `find_credit` and `find_earlier_credit` needs f + 1 replicas, and is final nowhere: the first gives `PDNG`, and the second lets a return pay the only match.

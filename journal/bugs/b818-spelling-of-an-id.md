@@ -5,8 +5,12 @@
 - **Cause:** The reference keeps the id's spelling, while the content tag ignores white space and Unicode forms.
 - **Fix:** Normalising would change references. An id with other than single spaces and NFKC is looked up in its own spelling, the normal one and the unwrapped one, and gets a copy's result.
   If all are unused, the gateway records a rejection under each, and a file is refused.
-  A new id with spaces is also looked up without them. Equal content there makes it `PDNG`, not `ACSC`, since `1 23` and `123` can be two payments.
-- **Cost:** Such ids no longer pay. If 0.5.0 has paid one, its normal spelling is still a new payment, since the other spellings cannot be listed. An id with spaces costs one query, which misses a payment that is still in flight.
-- **Still open:** An id that has lost or moved a space is a new payment, since its other spellings are exponentially many. A record under the id without spaces would give a different payment with that id `AM05` or `PDNG`.
-  A record under a key of its own would have to be read before every payment with a `TxId`, instant ones too. We built neither. `test_an_id_without_its_space_does_not_pay_again` is expected to fail.
-- **Test:** `test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected`, `test_a_file_pays_no_other_spelling_of_an_id`, `test_an_id_with_an_added_space_does_not_pay_again`.
+- **Other spaces:** An id has exponentially many spellings, so the first one with spaces is recorded before its payment: in a rejected payment under a hash of the id without spaces, whose amount is the mask of the spaces.
+  Each id reads that claim, the id without spaces, and the id with doubled spaces. Equal content there makes it `PDNG`, not `ACSC`, since `1 23` and `123` can be two payments.
+  A record under the id without spaces would have given another payment `AM05`. A key that hashes the content would let every member confirm a guess of it.
+- **Cost:** Irregular ids no longer pay. Every transaction with a `TxId` or an `RtrId` as its reference needs one batched query first, an instant one too. One with spaces takes a second request and record.
+  If that claim is pruned before it expires, other spellings stay `PDNG` with any content. We did not measure these.
+- **Still open:** The claim names one spelling, so the second of two different payments with such ids is protected only against an added space. A copy without spaces can race with one that has them.
+  A terminal of 0.5.0 makes no claim, so what it paid is found only without spaces, or with one or all of them doubled.
+- **Test:** `test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected`, `test_a_file_pays_no_other_spelling_of_an_id` and `test_an_id_with_an_added_space_does_not_pay_again`.
+  `test_an_id_that_has_lost_or_moved_a_space_does_not_pay_again` and `test_concurrent_spellings_with_spaces_pay_once` fail without the claim.

@@ -229,9 +229,77 @@ def test_an_id_with_an_added_space_does_not_pay_again(network, hubs, tmp_path):
     assert hubs[0].read_statuses(path.read_text().replace(">Creditor<", ">Other<")) == ["ACSC"]
 
 
-@pytest.mark.xfail(strict=True, reason="B818: the spellings of an id cannot all be looked up")
-def test_an_id_without_its_space_does_not_pay_again(network, hubs):
-    credit = network.read_credit("1-5")
-    for spelling in ("INV 20", "INV20"):
-        hubs[0].post_message(format_payment_with_id(spelling))
+@pytest.mark.parametrize("is_file", [False, True])
+def test_an_id_that_has_lost_or_moved_a_space_does_not_pay_again(network, hubs, tmp_path, is_file):
+    def deliver_message(message):
+        if not is_file:
+            return hubs[0].read_statuses(message)[0][:4]
+        (tmp_path / "message.xml").write_text(message)
+        command = network.create_command("transfer", "--file", tmp_path / "message.xml")
+        subprocess.run(command, capture_output=True, check=False)
+        return read_fields(tmp_path / "message.xml.pacs.002.xml", "TxInfAndSts", "TxSts")[0][0]
+
+    credit, number = network.read_credit("1-5"), 20 + is_file
+    first, *copies = (
+        format_payment_with_id(f"{own}{number}") for own in ("A B C", "ABC", "AB C", "ABC ")
+    )
+    assert deliver_message(first) == "ACSC"
+    wait_until(lambda: network.create_client().look_up_reference(f"A B C{number}"))
+    assert [*map(deliver_message, [*copies, first])] == ["PDNG"] * 3 + ["ACSC"]
     assert network.read_credit("1-5") == credit + 100
+    for index, copy in enumerate(copies):
+        assert deliver_message(copy.replace(">Creditor<", f">Other {index}<")) == "ACSC"
+
+
+def test_concurrent_spellings_with_spaces_pay_once(network, hubs):
+    credit = network.read_credit("1-5")
+    messages = [format_payment_with_id(f"{'RACE22'[:i]} {'RACE22'[i:]}") for i in range(1, 6)]
+    with concurrent.futures.ThreadPoolExecutor(len(messages)) as executor:
+        statuses = [own[0][:4] for own in executor.map(hubs[0].read_statuses, messages)]
+    assert sorted(statuses) == ["ACSC"] + ["PDNG"] * 4
+    assert network.read_credit("1-5") == credit + 100
+
+
+@pytest.mark.parametrize(
+    ("first", "copy"), [("REJ23", "REJ 23"), ("REJ 24", "REJ24"), ("R EJ25", "RE J25")]
+)
+def test_a_rejected_id_does_not_settle_with_other_spaces(network, hubs, first, copy):
+    def format_payment(transaction_id):
+        return format_payment_with_id(transaction_id).replace('">1<', '">99999999<')
+
+    assert hubs[0].read_statuses(format_payment(first)) == ["RJCT AM04"]
+    network.read_credit("0-5")
+    assert hubs[0].read_statuses(format_payment(copy)) == ["PDNG NARR"]
+
+
+@pytest.mark.parametrize(("name", "space"), [(create_uetr(26), "\n  "), ("T" * 35, " ")])
+def test_a_copy_whose_id_is_invalid_by_its_white_space_is_not_rejected(hubs, name, space):
+    message = format_payment_with_id(name) if len(name) == 35 else format_pacs_008((26, "1"))
+    assert hubs[0].read_statuses(message) == ["ACSC"]
+    copy = message.replace(name, name[:14] + space + name[14:])
+    assert hubs[0].read_statuses(copy)[0] in ("ACSC", "PDNG NARR")
+
+
+def test_an_invalid_payment_does_not_get_the_status_of_an_earlier_use_of_its_id(network, hubs):
+    """Under rules version 5, a `TxId` is free once its instant record has expired."""
+
+    def format_payment(name):
+        return re.sub("<UETR>.*</UETR>", f"<TxId>{name}</TxId>", format_instant_payment(0))
+
+    names = (f"SWEEP{number}" for number in range(10))
+    name = next(own for own in names if hubs[0].read_statuses(format_payment(own)) == ["ACSC"])
+    deadline = "<XpryDtTm>2999-01-01T00:00:00</XpryDtTm><ChrgBr>"
+
+    def is_rejected():
+        invalid = format_payment(name).replace("<ChrgBr>", deadline)
+        return hubs[0].read_statuses(invalid) == ["RJCT DT01"]
+
+    wait_until(is_rejected)
+
+
+def test_different_payments_whose_ids_differ_in_their_spaces_all_settle(hubs):
+    message = format_pacs_008(*[(number, "1") for number in range(5)])
+    for index in range(5):
+        name = f"{'MANY27'[: index + 1]} {'MANY27'[index + 1 :]}"
+        message = message.replace(f"<UETR>{create_uetr(index)}</UETR>", f"<TxId>{name}</TxId>")
+    assert hubs[0].read_statuses(message) == ["ACSC"] * 5

@@ -4,7 +4,7 @@ import re
 
 import pytest
 from hub import Hub, format_followup, read_final_statuses
-from iso_messages import create_uetr, format_pacs_008
+from iso_messages import create_uetr, format_agent, format_pacs_008
 from local_cluster import run_cluster
 
 RECALL, RECALL_ANSWER = "camt.056.001.08", "camt.029.001.09"
@@ -90,3 +90,41 @@ def test_a_header_is_not_copied_without_a_bound(network, hubs):
     with hubs[0].send_call("/messages", message.replace("</GrpHdr>", levels)) as response:
         assert (response.status, b"fewer transactions" in response.read()) == (400, True)
     assert network.read_credit("1-5") == credit
+
+
+def test_a_rejected_recall_is_not_confirmed_under_another_name_of_its_original(hubs):
+    position = hubs[0].post_message(format_pacs_008((2701, "1")))[0].findtext("{*}ClrSysRef")
+    recall = format_followup(RECALL, 2701)
+    for message in (add_supplement(recall), recall):
+        assert read_final_statuses(hubs[0], message) == ["RJCT CH17"]
+    renamed = format_followup(RECALL, 2701, f"<OrgnlClrSysRef>{position}</OrgnlClrSysRef>")
+    assert read_final_statuses(hubs[0], renamed) == ["PDNG AM05"]
+
+
+def test_a_recall_to_another_receiver_is_no_repeat(hubs):
+    date = "<OrgnlIntrBkSttlmDt>2020-01-01</OrgnlIntrBkSttlmDt>"
+    for receiver, expected in ((1, "ACTC"), (2, "PDNG AM05"), (1, "ACTC")):
+        parties = "".join(
+            f"<{name}>{format_agent('Agt', bank)}</{name}>"
+            for name, bank in (("Assgnr", 0), ("Assgne", receiver))
+        )
+        message = format_followup(RECALL, 2702, date).replace("</Id>", "</Id>" + parties)
+        assert hubs[0].read_statuses(message) == [expected]
+
+
+def test_a_recall_that_may_be_delivered_in_another_form_is_not_rejected(hubs):
+    recall, uetr = format_followup(RECALL, 2709, payer=0), create_uetr(2709)
+    for message in (
+        recall.replace("</OrgnlUETR>", f"</OrgnlUETR><OrgnlUETR>{uetr}</OrgnlUETR>"),
+        recall.replace(uetr, f"{uetr[:14]}\n{uetr[14:]}"),
+    ):
+        assert hubs[0].read_statuses(message) == ["PDNG FF01"]
+
+
+def test_the_rejection_of_an_oversized_supplement_is_recorded(hubs):
+    """Release 0.5.0 drops the supplement, and so would pay the transaction."""
+    message = format_pacs_008((2704, "1"))
+    supplement = f"<SplmtryData><Envlp><Scan>{'A' * 140_000}</Scan></Envlp></SplmtryData>"
+    oversized = message.replace("</CdtTrfTxInf>", "</CdtTrfTxInf>" + supplement)
+    for copy in (oversized, message):
+        assert hubs[0].read_statuses(copy) == ["RJCT FF01"]

@@ -308,11 +308,47 @@ def test_a_delivered_recall_stays_delivered_under_a_new_tag_key(network, hubs):
         assert read_final_statuses(Hub(url), format_followup(RECALL, 160)) == ["ACTC"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1532: its claim has the first name")
 def test_the_repeat_of_two_equal_returns_may_name_a_credit_by_its_position(hubs):
     positions = [settle_payment(hubs, number) for number in (1532, 1533)]
     returns = [format_return(format_ids(position=position)) for position in positions]
     first = format_returns(format_return(format_ids(number=1532)), returns[1])
-    if read_final_statuses(hubs[1], first) != ["ACSC"] * 2:
-        pytest.fail("the first delivery has not settled")
+    assert read_final_statuses(hubs[1], first) == ["ACSC"] * 2
     assert hubs[1].read_statuses(format_returns(*returns)) == ["ACSC"] * 2
+
+
+def test_two_equal_returns_of_one_credit_share_no_movement(network, hubs):
+    settle_payment(hubs, 2708)
+    credit = network.read_credit("0-5")
+    returns = [format_return(format_ids(transaction=own, number=2708)) for own in "AB"]
+    for _ in range(2):
+        assert hubs[1].read_statuses(format_returns(*returns)).count("ACSC") == 1
+    assert network.read_credit("0-5") == credit + 100
+
+
+def test_a_return_obeys_the_original_group_of_its_message_and_a_malformed_date(
+    network, hubs, tmp_path
+):
+    settle_payment(hubs, 2700, "T-2700", has_uetr=False)
+    ids, path = format_ids(transaction="T-2700"), tmp_path / "return.xml"
+    valid = format_returns(format_return(ids, return_id="R2700"))
+
+    def add_group(message_id):
+        group = f"<OrgnlGrpInf><OrgnlMsgId>{message_id}</OrgnlMsgId></OrgnlGrpInf>"
+        return valid.replace("</GrpHdr>", "</GrpHdr>" + group)
+
+    key_path = network.directory / "bank-1/terminal.key"
+    for message in (add_group("M2"), valid.replace(ids, ids + format_date("2020-01-01T00:00:00"))):
+        assert hubs[1].read_statuses(message) == ["PDNG NOOR"]
+        path.write_text(message)
+        network.run_command("transfer", "--file", path, key_path=key_path, exit_code=1)
+    assert hubs[1].read_statuses(add_group("M&amp;1")) == ["ACSC"]
+
+
+def test_an_answer_that_names_another_payee_accepts_nothing(hubs, executor):
+    payment = executor.submit(hubs[0].read_statuses, format_payment(2707, payee=2))
+    hubs[2].find_event("reservation", create_uetr(2707))
+    answer = format_followup(ANSWER, 2707, ACCEPTANCE, payer=0)
+    for payee, expected in ((1, "PDNG NOOR"), (2, "ACSC")):
+        agent = format_agent("CdtrAgt", payee) + "</OrgnlTxRef>"
+        assert hubs[2].read_statuses(answer.replace("</OrgnlTxRef>", agent)) == [expected]
+    payment.result()

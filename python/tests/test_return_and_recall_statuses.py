@@ -7,6 +7,7 @@ import time
 import pytest
 from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
 from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
+from local_cluster import wait_until
 from test_originals import (
     ACCEPTANCE,
     ANSWER,
@@ -293,12 +294,26 @@ def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network,
     assert hubs[1].read_statuses(enquiry) == ["PDNG NOOR"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1034: the irregular spellings of an id have no bound")
-def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(network, hubs):
-    # Like release 0.5.0, the command pays the id as it is spelled.
-    options = ["--from", "0-5", "--to", "1-5", "--amount", 500, "--reference", "INV  80"]
-    network.run_command("transfer", *options)
-    assert hubs[0].read_statuses(format_payment(80, "INV 80", has_uetr=False)) != ["ACSC"]
+@pytest.mark.parametrize(
+    ("irregular", "normal"),
+    [
+        ("INV  80", "INV 80"),
+        ("INV 8  1", "INV 8 1"),
+        pytest.param(
+            "INV   83",
+            "INV 83",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1034: no bound"),
+        ),
+    ],
+)
+def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(
+    network, hubs, irregular, normal
+):
+    # Like release 0.5.0, the SDK pays the id as it is spelled.
+    client = network.create_client()
+    client.submit_request(client.sign_transfer("0-5", "1-5", 500, "text", reference=irregular))
+    wait_until(lambda: client.look_up_reference(irregular))
+    assert hubs[0].read_statuses(format_payment(80, normal, has_uetr=False)) != ["ACSC"]
 
 
 def test_a_recall_that_names_another_payee_goes_to_the_bank_that_was_paid(hubs):
@@ -319,3 +334,11 @@ def test_a_recall_that_names_another_payee_goes_to_the_bank_that_was_paid(hubs):
     events = list_events(hubs, 1, "recall", "F191", 193)
     assert [own.findtext(".//{*}Id") for own in events] == ["F1910", "F1911", "F1912"]
     assert hubs[2].find_event("recall", "F191").findtext(".//{*}Id") == "F1913"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B1091"))
+def test_a_recall_with_only_a_transaction_id_and_another_payee_gets_a_final_status(hubs):
+    settle_payment(hubs, 1091, "T-1091", has_uetr=False)
+    ids = format_ids(transaction="T-1091")
+    statuses = hubs[0].read_statuses(format_about(RECALL, ids, format_parties(0, 2), number=1091))
+    assert statuses != ["PDNG NOOR"], "B1091: it stays pending"

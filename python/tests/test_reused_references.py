@@ -7,7 +7,8 @@ import time
 import uuid
 
 import pytest
-from hub import Hub, read_final_statuses, run_hub_cluster
+from hub import Hub, prune_history, read_final_statuses, run_hub_cluster
+from iso_messages import format_agent
 from local_cluster import wait_until
 from test_originals import (
     ACCEPTANCE,
@@ -145,12 +146,28 @@ def test_a_date_tells_two_credits_apart(hubs):
         assert find_original(hubs, name + format_date(date), date, payee=2) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B1518"))
 def test_a_recall_is_not_delivered_again_after_its_record_has_expired(network, hubs):
-    pay_again(network, hubs, "C", 100, [])
+    position = pay_again(network, hubs, "C", 100, [])
     recall = format_about(RECALL, format_ids(transaction="C"), number=18)
-    for _ in range(2):
-        assert read_final_statuses(hubs[0], recall) == ["ACTC"]
-        time.sleep(INSTANT_LIFETIME_S)
-        network.read_credit("0-1")
-    assert len(list_events(hubs, 1, "recall", "F18", 19)) == 1, "B1518: it has two events"
+    assert read_final_statuses(hubs[0], recall) == ["ACTC"]
+    time.sleep(INSTANT_LIFETIME_S)
+    network.read_credit("0-1")
+    assert read_final_statuses(hubs[0], recall) == ["PDNG AM05"]
+    assert len(list_events(hubs, 1, "recall", "F18", 19)) == 1
+    # The same bytes then concern another payment.
+    pay_again(network, hubs, "C", 100, [position])
+    wait_until(lambda: hubs[0].read_statuses(recall) == ["ACTC"])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B1518"))
+def test_a_recall_is_not_delivered_again_after_its_claim_is_pruned(network, hubs, tmp_path):
+    """It shortens the retention, so it is the last test."""
+    pay_again(network, hubs, "E", 100, [])
+    parties = format_agent("DbtrAgt", 0) + format_agent("CdtrAgt", 1)
+    ids = format_ids(transaction="E") + format_date("2020-01-01")
+    recall = format_about(RECALL, f"{ids}<OrgnlTxRef>{parties}</OrgnlTxRef>", number=20)
+    assert read_final_statuses(hubs[0], recall) == ["ACTC"]
+    prune_history(network, tmp_path, hubs[1], pay_again(network, hubs, "F", 100, []))
+    time.sleep(INSTANT_LIFETIME_S)
+    network.read_credit("0-1")
+    assert hubs[0].read_statuses(recall) != ["ACTC"], "B1518: it is delivered again"

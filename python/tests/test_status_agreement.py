@@ -21,9 +21,13 @@ from hub import Hub, format_followup, prune_history, run_hub_cluster
 from iso_messages import BICS, create_uetr, format_pacs_004, format_pacs_008, read_fields
 from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
 from lying_replica import CREDIT, STATUSES, LyingReplica
+from test_dropped_records import drop_instant_records
 
-SEEDS = range(int(os.environ.get("WULAN_STATUS_SEEDS", "1")))
+# An even seed has rules version 5, and an odd one version 6.
+SEEDS = range(int(os.environ.get("WULAN_STATUS_SEEDS", "2")))
 INSTANT_LIFETIME_S = 8
+# Under rules version 6, a bank retains as many expired instant records.
+STANDARD_CAPACITY = 320
 NEW_BIC = "EEEEDEFFXXX"
 PAYMENT_KINDS = ["standard", "instant", "standard", "unfunded", "instant", "new agent"]
 PAYMENT_COUNT = 3 * len(PAYMENT_KINDS)
@@ -172,8 +176,10 @@ def finish_deliveries(exchange, number):
 def test_no_transaction_gets_two_final_statuses(tmp_path, seed):
     generator, directory = random.Random(seed), tmp_path / "cluster"
     directory.mkdir()
-    # Rules version 6 retains expired records, which spares most searches of the history.
-    parameters = {"rules_version": 5 + seed % 2, "snapshot_interval_us": 10**6}
+    rules_version = 5 + seed % 2
+    parameters = {"rules_version": rules_version, "snapshot_interval_us": 10**6}
+    if rules_version == 6:
+        parameters["references"] = {"window_us": 7 * 86_400 * 10**6, "capacity": STANDARD_CAPACITY}
     with run_hub_cluster(directory, INSTANT_LIFETIME_S, **parameters) as network:
         cluster_id = bytes.fromhex(network.cluster.id)
     # The payer's or the payee's own replica lies.
@@ -192,7 +198,10 @@ def test_no_transaction_gets_two_final_statuses(tmp_path, seed):
         for index, apply_change in enumerate([exchange.restart_cluster, *changes]):
             apply_change()
             exchange.run_round(generator)
-            time.sleep(INSTANT_LIFETIME_S if index == expiry_index else 0)
+            if index == expiry_index:
+                time.sleep(INSTANT_LIFETIME_S)
+                if rules_version == 6:
+                    drop_instant_records(exchange.network, batch_length=16)
         exchange.restart_cluster()
         for number in range(PAYMENT_COUNT):
             finish_deliveries(exchange, number)

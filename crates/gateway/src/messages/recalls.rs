@@ -5,6 +5,7 @@
 
 use anyhow::{Result, bail};
 use futures_util::future::try_join_all;
+use jiff::Timestamp;
 use wulan_payment_file::iso20022::fault::{DUPLICATE, FORBIDDEN_ELEMENT, Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{RecallMessage, StatusCode, TransactionStatus};
 use wulan_payment_file::{Answer, Claim, Derivation, Ledger, RowResult, RowStatus};
@@ -68,11 +69,9 @@ fn convert_answer(answer: Answer) -> Result<RecallRecord> {
     })
 }
 
-fn convert_claim(
-    result: Result<Reference, Answer>,
-) -> Result<Result<Reference, TransactionStatus>> {
+fn convert_claim<T>(result: Result<T, Answer>) -> Result<Result<T, TransactionStatus>> {
     Ok(match result {
-        Ok(reference) => Ok(reference),
+        Ok(value) => Ok(value),
         Err(answer) => match convert_answer(answer)? {
             RecallRecord::Unknown(status) => Err(status),
             _ => Err(create_duplicate_status()),
@@ -236,6 +235,24 @@ impl MessageRun {
         }
     }
 
+    /// Returns whether the history shows a copy whose records have expired. `original` precedes it.
+    async fn has_expired_copy(
+        &self,
+        derivation: &Derivation,
+        original: Option<&(Entry, EntryPosition)>,
+    ) -> Result<bool> {
+        let now = Timestamp::now().as_microsecond().unsigned_abs();
+        if let Some((entry, _)) = original
+            && now.saturating_sub(entry.id.created_at)
+                < self.ledger.read_standard_lifetime().await?
+        {
+            return Ok(false);
+        }
+        // A search that never ends must not hold back a first delivery.
+        let position = derivation.find_expired_claim(&self.ledger).await.ok().flatten();
+        Ok(position > original.map(|(_, own)| *own))
+    }
+
     pub(super) async fn send_recall(&self, message: RecallMessage) -> Result<TransactionStatus> {
         let (route, entry) = match self.find_route(&message).await? {
             Ok(found) => found,
@@ -254,10 +271,6 @@ impl MessageRun {
             )
         });
         if let Some(fault) = message.fault.clone() {
-            let (purpose, code) = match fault.depends_on_state() {
-                true => (Purpose::Probe, StatusCode::Pending),
-                false => (Purpose::Reject, StatusCode::Rejected),
-            };
             let reference = match derivation
                 .read_claim(&self.ledger, self.ledger.read_current_height().await?)
                 .await?
@@ -265,12 +278,27 @@ impl MessageRun {
                 Claim::Reference(reference) => reference,
                 Claim::Unused | Claim::OtherContent => derivation.get_own_reference().clone(),
             };
-            return Ok(match self.submit_recall(&message, route, &reference, purpose).await? {
+            let mut record =
+                self.submit_recall(&message, route, &reference, Purpose::Probe).await?;
+            let mut code = StatusCode::Pending;
+            if matches!(record, RecallRecord::Undelivered) && !fault.depends_on_state() {
+                if let Err(status) =
+                    convert_claim(derivation.claim_rejection(&self.ledger, &reference).await)?
+                {
+                    return Ok(status);
+                }
+                record = self.submit_recall(&message, route, &reference, Purpose::Reject).await?;
+                code = StatusCode::Rejected;
+            }
+            return Ok(match record {
                 RecallRecord::Delivered => DELIVERED,
                 RecallRecord::Undelivered => TransactionStatus::from_fault(code, fault),
                 RecallRecord::Other(_) => create_duplicate_status(),
                 RecallRecord::Unknown(status) => status,
             });
+        }
+        if self.has_expired_copy(&derivation, entry.as_ref()).await? {
+            return Ok(create_duplicate_status());
         }
         let reference =
             match self.select_aliased_reference(&message, route, [&derivation, &alias]).await? {
@@ -278,8 +306,16 @@ impl MessageRun {
                 Err(status) => return Ok(status),
             };
         Ok(match self.submit_recall(&message, route, &reference, Purpose::Deliver).await? {
+            RecallRecord::Delivered => DELIVERED,
             // The claim shows that a copy has the record, whatever its route, tag key or name of the original.
-            RecallRecord::Delivered | RecallRecord::Other(_) => DELIVERED,
+            RecallRecord::Other(_) => {
+                match convert_claim(derivation.has_rejection_claim(&self.ledger, &reference).await)?
+                {
+                    Ok(false) => DELIVERED,
+                    Ok(true) => create_duplicate_status(),
+                    Err(status) => status,
+                }
+            }
             RecallRecord::Undelivered => TransactionStatus::from_fault(
                 StatusCode::Rejected,
                 Fault::new(FORBIDDEN_ELEMENT, "an earlier copy was rejected; use a new Assgnmt/Id"),

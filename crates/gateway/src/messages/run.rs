@@ -118,7 +118,9 @@ impl MessageRun {
             // Their status is the payment's, which an invalid question leaves open.
             MessageKind::StatusRequest | MessageKind::Status => true,
             // An earlier copy may have been delivered, and a later one may be.
-            MessageKind::Recall | MessageKind::RecallAnswer => invalid.fault.depends_on_state(),
+            MessageKind::Recall | MessageKind::RecallAnswer => {
+                invalid.fault.depends_on_state() || invalid.fault.is_ambiguous
+            }
         };
         let code = if is_open { StatusCode::Pending } else { StatusCode::Rejected };
         Ok(TransactionStatus::from_fault(code, invalid.fault))

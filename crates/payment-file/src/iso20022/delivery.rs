@@ -325,7 +325,10 @@ impl DeliveryReader<'_> {
                     format_args!("both agents have the account {}", row.payment.to)
                 ));
             }
-            check_row(&row)?;
+            check_row(&row).map_err(|error| Fault {
+                is_ambiguous: transaction.has_message_supplement,
+                ..Fault::from_error(&error, INVALID_FORMAT)
+            })?;
             (row.payment.from.bank, Instruction::Pay(row))
         };
         if bank != self.bank {

@@ -1,11 +1,10 @@
 //! The references that a return without `RtrId`, or a recall, can derive from its message's id.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use anyhow::Result;
-use wulan_types::{
-    AccountId, BankId, ContentTag, Digest, EntryPosition, Operation, Reference, hash_value,
-};
+use wulan_types::{AccountId, BankId, ContentTag, EntryPosition, Operation, Reference, hash_value};
 
 use super::content::compute_content_tag;
 use super::kind::MessageKind;
@@ -14,10 +13,10 @@ use super::references::{
     derive_reference, find_id, find_uetr_or_id, is_uetr, normalize_id, parse_reference,
 };
 use super::{Document, Original};
-use crate::payment::{Derivation, SharedReference};
+use crate::payment::{Derivation, SharedReference, create_claim_reference};
 
 /// The elements that name an original.
-const NAME_PATHS: [&str; 3] = ["OrgnlUETR", "OrgnlTxId", "OrgnlClrSysRef"];
+pub(super) const NAME_PATHS: [&str; 3] = ["OrgnlUETR", "OrgnlTxId", "OrgnlClrSysRef"];
 
 /// What a message contributes to a [`Derivation`].
 #[derive(Debug, Clone)]
@@ -29,7 +28,18 @@ pub struct DerivationInput {
     placeholder: Option<Reference>,
     /// Equal for the transactions that differ only in [`NAME_PATHS`].
     content_tag: ContentTag,
+    /// The tag of the whole return, and the equal returns of its message.
+    equal_returns: Option<(ContentTag, Arc<EqualReturns>)>,
 }
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+enum CreditName {
+    Position(EntryPosition),
+    Reference(Reference),
+}
+
+/// The tags of the returns that differ only in [`NAME_PATHS`], by what selects their credits.
+type EqualReturns = HashMap<CreditName, Vec<ContentTag>>;
 
 /// What shows the result of a return without `RtrId`, whichever banks its agents are by now.
 #[derive(Debug, Clone)]
@@ -37,10 +47,6 @@ pub struct DerivedReturn {
     pub input: DerivationInput,
     /// It has no banks.
     pub original: Original,
-}
-
-fn create_claim_reference(digest: Digest) -> Reference {
-    format!("C{}", hex::encode(&digest.0[..15])).try_into().expect("it has 31 ASCII characters")
 }
 
 impl DerivationInput {
@@ -75,6 +81,7 @@ impl DerivationInput {
             has_position,
             placeholder: record.get_id("RtrId")?.try_into().ok(),
             content_tag: compute_content_tag(header, &unnamed),
+            equal_returns: None,
         }))
     }
 
@@ -114,6 +121,20 @@ impl DerivationInput {
     ) -> bool {
         self.list_references(operation.get_reference(), &list_positions(operation, position))
             .contains(reference)
+    }
+
+    /// Returns the content of the claim. It includes the name of the credit if an equal return of the
+    /// message has another name of it, so that the two are not taken for copies of each other.
+    fn select_content_tag(
+        &self,
+        name: Option<&Reference>,
+        positions: &[EntryPosition],
+    ) -> ContentTag {
+        let Some((own_tag, returns)) = &self.equal_returns else { return self.content_tag };
+        let names = (positions.iter().copied().map(CreditName::Position))
+            .chain(name.cloned().map(CreditName::Reference));
+        let mut tags = names.flat_map(|own| returns.get(&own)).flatten();
+        if tags.any(|tag| tag != own_tag) { *own_tag } else { self.content_tag }
     }
 
     /// `payment` is the original's operation and position, unless that is not found. `account` is the sender's.
@@ -156,7 +177,7 @@ impl DerivationInput {
             references,
             payer_bank,
             claim: create_claim_reference(hash_value("spelling-claim", &claimed)),
-            content_tag: self.content_tag,
+            content_tag: self.select_content_tag(name.as_ref(), &positions),
             shared,
             placeholder: self.placeholder.clone(),
         }
@@ -168,8 +189,8 @@ fn list_positions(operation: &Operation, position: EntryPosition) -> Vec<EntryPo
     [position].into_iter().chain(operation.get_resolution().map(|own| own.reservation)).collect()
 }
 
-/// Keeps two equal returns of one message from being taken for copies of each other, where one has only
-/// its credit's name and the other the position. Each item has a return's input, original and content tag.
+/// Makes the equal returns of one message known to each other. Each item has a return's input, original
+/// and content tag.
 pub(super) fn separate_equal_returns<'a>(
     returns: impl Iterator<Item = (&'a mut DerivationInput, &'a Original, ContentTag)>,
 ) {
@@ -177,17 +198,18 @@ pub(super) fn separate_equal_returns<'a>(
     for item in returns {
         groups.entry(item.0.content_tag.digest).or_default().push(item);
     }
-    for group in groups.values_mut() {
-        let describe_names = |original: &Original| {
-            (
-                original.position.is_some(),
-                original.get_uetr().is_some(),
-                original.get_transaction_id().is_some(),
-            )
-        };
-        let first_names = describe_names(group[0].1);
-        if group.iter().any(|(_, original, _)| describe_names(original) != first_names) {
-            group.iter_mut().for_each(|(input, _, tag)| input.content_tag = *tag);
+    for group in groups.into_values().filter(|own| own.len() > 1) {
+        let mut returns = EqualReturns::new();
+        for (_, original, tag) in &group {
+            let names = match original.position {
+                Some(position) => vec![CreditName::Position(position)],
+                None => original.list_references().into_iter().map(CreditName::Reference).collect(),
+            };
+            names.into_iter().for_each(|name| returns.entry(name).or_default().push(*tag));
+        }
+        let returns = Arc::new(returns);
+        for (input, _, tag) in group {
+            input.equal_returns = Some((tag, returns.clone()));
         }
     }
 }

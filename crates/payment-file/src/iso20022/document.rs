@@ -234,10 +234,13 @@ impl Document {
         self.header.get_id(self.kind.get_layout().message_id).unwrap_or_default()
     }
 
-    /// Hashes what no content tag covers: the records between the header and the transaction, and the
-    /// attributes of supplementary data.
+    /// Hashes what no content tag covers: the header's receiver, the records between the header and the
+    /// transaction, and the attributes of supplementary data.
     pub(super) fn hash_untagged_parts(&self) -> Digest {
-        let digests = self.preamble.iter().map(|own| compute_content_tag(&self.header, own).digest);
+        let mut receiver = self.header.clone();
+        receiver.fields.retain(|(path, ..)| self.header.arena[path.clone()].starts_with("Assgne/"));
+        let records = [&receiver].into_iter().chain(&self.preamble);
+        let digests = records.map(|own| compute_content_tag(&self.header, own).digest);
         hash_value("untagged-parts", &(Vec::from_iter(digests), &self.transaction.attributes))
     }
 

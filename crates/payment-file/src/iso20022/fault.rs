@@ -23,7 +23,7 @@ pub const UNKNOWN_AGENT: &str = "RC01";
 pub struct Fault {
     pub code: String,
     pub message: String,
-    /// Whether XML readers can differ on an element, so that release 0.5.0 may find the transaction valid.
+    /// Whether release 0.5.0 may find the transaction valid, as where XML readers differ on an element.
     pub is_ambiguous: bool,
 }
 

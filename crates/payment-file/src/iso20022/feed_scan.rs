@@ -10,12 +10,13 @@ fn get_block_start(height: Height) -> EntryPosition {
 }
 
 /// Visits the pages from `range.start` until one is complete or reaches `range.end`, and skips the
-/// blocks that no replica has. `read_page` returns `None` for those.
+/// blocks that no replica has. `read_page` returns `None` for those. Returns the highest such block, or 0.
 async fn scan_range<F: Future<Output = Result<Option<Page>, ClientError>>>(
     Range { mut start, end }: Range<EntryPosition>,
     read_page: impl Fn(EntryPosition, u32) -> F,
     mut visit_page: impl FnMut(&Page),
-) -> Result<(), ClientError> {
+) -> Result<Height, ClientError> {
+    let mut skipped_height = 0;
     while start < end {
         if let Some(mut page) = read_page(start, MAX_PAGE_ROWS).await? {
             page.rows.retain(|row| row.position < end);
@@ -38,25 +39,27 @@ async fn scan_range<F: Future<Output = Result<Option<Page>, ClientError>>>(
                 None => (missing_height, step) = (height, step.saturating_mul(2)),
             }
         }
-        start = get_block_start(stored_height);
+        (start, skipped_height) = (get_block_start(stored_height), missing_height);
     }
-    Ok(())
+    Ok(skipped_height)
 }
 
 /// Scans from the home replica's `oldest` position on. Archives and other replicas may hold earlier
 /// blocks, so it then scans those, unless `visit_page` has returned true because it needs no more.
+/// Returns the highest block that it has skipped, or 0.
 pub async fn scan_feed<F: Future<Output = Result<Option<Page>, ClientError>>>(
     oldest: EntryPosition,
     read_page: impl Fn(EntryPosition, u32) -> F + Copy,
     mut visit_page: impl FnMut(&Page) -> bool,
-) -> Result<(), ClientError> {
-    let mut is_done = false;
+) -> Result<Height, ClientError> {
+    let (mut is_done, mut skipped_height) = (false, 0);
     for range in [oldest..get_block_start(Height::MAX), get_block_start(1)..oldest] {
         if !is_done {
-            scan_range(range, read_page, |page| is_done = visit_page(page)).await?;
+            let height = scan_range(range, read_page, |page| is_done = visit_page(page)).await?;
+            skipped_height = skipped_height.max(height);
         }
     }
-    Ok(())
+    Ok(skipped_height)
 }
 
 #[tokio::test]
@@ -74,7 +77,7 @@ async fn a_scan_skips_gaps_and_reads_earlier_blocks_if_it_needs_them() -> Result
             heights.push(page.next.height - 1);
             is_done
         };
-        scan_feed(get_block_start(900), read_page, visit_page).await?;
+        assert_eq!(scan_feed(get_block_start(900), read_page, visit_page).await?, 2_510);
         assert!(heights.iter().eq(stored_heights.iter().filter(|&&height| height >= first_height)));
     }
     Ok(())

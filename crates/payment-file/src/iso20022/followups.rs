@@ -8,10 +8,11 @@ use wulan_types::{
 
 use super::agents::{Agent, find_agent, find_agent_account, find_unresolved_agent};
 use super::content::compute_content_tag;
+use super::derivation::NAME_PATHS;
 use super::document::{DocumentBuilder, GROUP_NAMES};
 use super::fault::{
     FORBIDDEN_ELEMENT, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT, MISSING_ELEMENT,
-    UNKNOWN_AGENT, WithCode,
+    UNKNOWN_AGENT, UNKNOWN_ORIGINAL, WithCode,
 };
 use super::kind::MessageKind;
 use super::original_groups::OriginalGroups;
@@ -80,6 +81,11 @@ fn has_expired_date(original: &Original, rules: &MessageRules) -> bool {
     })
 }
 
+fn has_wrapped_name(record: &Record) -> bool {
+    let mut names = NAME_PATHS.into_iter().flat_map(|path| record.list_texts(path));
+    names.any(|text| text.trim().contains(char::is_whitespace))
+}
+
 impl<'a> FollowupReader<'a> {
     pub fn new(
         rules: &'a MessageRules,
@@ -118,7 +124,14 @@ impl<'a> FollowupReader<'a> {
         match self.kind {
             MessageKind::StatusRequest => self.parse_status_request(record),
             MessageKind::Status => self.parse_answer(record),
-            _ => self.parse_recall(record).map(|own| Followup::Recall(own.into())),
+            _ => match self.parse_recall(record) {
+                Ok(message) => Ok(Followup::Recall(message.into())),
+                // A copy without that white space may have been delivered.
+                Err(error) if has_wrapped_name(record) => {
+                    Err(Fault::from_ambiguity(format_args!("{error:#}")).into())
+                }
+                Err(error) => Err(error),
+            },
         }
         .map(Some)
     }
@@ -217,6 +230,15 @@ impl<'a> FollowupReader<'a> {
     /// Reads an original that this bank has received.
     fn parse_credit(&self, record: &Record) -> Result<Original> {
         let mut original = self.parse_original(record)?;
+        if let Some(bank) = original.payee_bank.filter(|&own| own != self.bank)
+            && self.kind == MessageKind::Status
+        {
+            let message = format!(
+                "{PAYEE_PATH} is bank {bank}, but this is the gateway of bank {}",
+                self.bank
+            );
+            bail!(Fault::new(UNKNOWN_ORIGINAL, message));
+        }
         if original.position.is_none() {
             original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }

@@ -14,6 +14,7 @@ use super::fault::{
     WRONG_TRANSACTION_COUNT, WithCode, ZERO_AMOUNT,
 };
 use super::kind::MessageKind;
+use super::original_groups::OriginalGroups;
 use super::record::{Attributes, Record};
 use super::references::parse_reference;
 use super::terms::{Timing, find_creation_time};
@@ -32,6 +33,10 @@ pub struct Transaction<'a> {
     pub reference: Reference,
     pub amount: u64,
     pub terms: PaymentTerms,
+    /// The `OrgnlMsgId` of a return or of its message, or an empty text.
+    pub original_message_id: &'a str,
+    /// Whether `record` carries the message's supplementary data, which release 0.5.0 drops.
+    pub has_message_supplement: bool,
     header: &'a Record,
     documents: Option<&'a DocumentBuilder>,
 }
@@ -81,6 +86,8 @@ struct GroupHeader {
     record: Record,
     timing: Timing,
     transaction_count: usize,
+    original_groups: OriginalGroups,
+    has_supplement: bool,
 }
 
 impl GroupHeader {
@@ -105,6 +112,8 @@ impl GroupHeader {
             timing: Timing::default().merge_record(&record).with_code(INVALID_DATE)?,
             transaction_count,
             record,
+            original_groups: OriginalGroups::default(),
+            has_supplement: false,
         })
     }
 
@@ -136,6 +145,8 @@ impl GroupHeader {
             reference,
             amount,
             terms,
+            original_message_id: self.original_groups.get_message_id(record),
+            has_message_supplement: self.has_supplement,
             header,
             documents: rules.is_encrypted.then_some(documents),
         })
@@ -183,35 +194,39 @@ pub fn read_transactions(
     let (kind, record) = (reader.get_kind()?, reader.read_header()?);
     let (mut documents, line) = (DocumentBuilder::new(kind, &reader.definition), record.line);
     documents.add_record(&record);
-    let header =
+    let mut header =
         GroupHeader::parse_record(kind, record).with_context(|| format!("line {line}, GrpHdr"))?;
     let (transaction_name, [amount_name, _]) =
         (kind.get_layout().transaction, kind.get_amount_names());
     let (mut count, mut total, expected_count) = (0, Some(0), header.transaction_count);
     let (mut supplement, mut only_record) = (String::new(), None);
-    let mut add_record = |record: &Record, count: usize, documents: &DocumentBuilder| {
-        let amount = record.find_amount(amount_name, rules.currency).and_then(|amount| {
-            amount.with_context(|| format!("{amount_name} is missing")).with_code(MISSING_ELEMENT)
-        });
-        total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
-        let result = match count <= expected_count {
-            true => add_transaction(
-                [&header.record, record],
-                header.parse_transaction(record, amount, documents, rules),
-            ),
-            false => {
-                Err(anyhow!("NbOfTxs is only {expected_count}")).with_code(WRONG_TRANSACTION_COUNT)
-            }
+    let mut add_record =
+        |header: &GroupHeader, record: &Record, count: usize, documents: &DocumentBuilder| {
+            let amount = record.find_amount(amount_name, rules.currency).and_then(|amount| {
+                amount
+                    .with_context(|| format!("{amount_name} is missing"))
+                    .with_code(MISSING_ELEMENT)
+            });
+            total = total.zip(amount.as_ref().ok()).map(|(sum, &amount)| sum + i128::from(amount));
+            let result = match count <= expected_count {
+                true => add_transaction(
+                    [&header.record, record],
+                    header.parse_transaction(record, amount, documents, rules),
+                ),
+                false => Err(anyhow!("NbOfTxs is only {expected_count}"))
+                    .with_code(WRONG_TRANSACTION_COUNT),
+            };
+            result.with_context(|| format!("line {}, transaction {count}", record.line))
         };
-        result.with_context(|| format!("line {}, transaction {count}", record.line))
-    };
     while let Some(record) = reader.read_record()? {
         match record.name.as_str() {
             name if name == transaction_name => count += 1,
             "OrgnlGrpInf" => {
                 (check_elements(record).with_code(FORBIDDEN_ELEMENT))
                     .with_context(|| format!("line {}, OrgnlGrpInf", record.line))?;
-                documents.add_record(record);
+                if documents.add_record(record) {
+                    header.original_groups.add_group(record);
+                }
                 continue;
             }
             "SplmtryData" => {
@@ -225,13 +240,14 @@ pub fn read_transactions(
         }
         match (count, expected_count) {
             (1, 1) => only_record = Some(record.clone()),
-            _ => add_record(record, count, &documents)?,
+            _ => add_record(&header, record, count, &documents)?,
         }
     }
     // The message's supplementary data concerns its only transaction, in which every release reads it.
     if let Some(mut record) = only_record {
+        header.has_supplement = !supplement.is_empty();
         record.append_unhashed_xml(&std::mem::take(&mut supplement));
-        add_record(&record, 1, &documents)?;
+        add_record(&header, &record, 1, &documents)?;
     }
     let message = "the SplmtryData of a message of several transactions could reveal the others to a payee; put it into each transaction";
     header.check_totals(count, total, rules)?;

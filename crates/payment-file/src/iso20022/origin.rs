@@ -39,8 +39,10 @@ impl Origin {
 }
 
 /// What a transaction states of its original's [`Origin`].
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub(super) struct StatedOrigin {
+    /// It then matches no payment, since ignoring the date could select another day's.
+    has_invalid_date: bool,
     /// With the times of that day.
     date: Option<(Date, Range<Micros>)>,
     /// The times of the day of its acceptance.
@@ -60,11 +62,16 @@ impl StatedOrigin {
         // A substitute has its position as its id.
         let is_absent = is_absent_id(message_id) || message_id.parse::<EntryPosition>().is_ok();
         let origin = Self {
+            has_invalid_date: false,
             date: date.or(acceptance_date).map(|date| (date, get_times(date))),
             acceptance_times: acceptance_date.map(get_times),
             message_id: (!is_absent).then(|| normalize_id(message_id).into()),
         };
         (origin.has_date() || !is_absent).then_some(origin)
+    }
+
+    pub fn from_invalid_date() -> Self {
+        Self { has_invalid_date: true, ..Self::default() }
     }
 
     pub fn has_date(&self) -> bool {
@@ -73,6 +80,10 @@ impl StatedOrigin {
 
     /// A payment may have had several messages, so its own date prevails over the id of one.
     pub fn check_origin(&self, origin: &Origin) -> Result<()> {
+        ensure!(
+            !self.has_invalid_date,
+            "the stated date is not YYYY-MM-DD; correct that, or state the position"
+        );
         if let Some((date, times)) = &self.date {
             let is_executed_at = |times: &Range<Micros>| {
                 origin.ledger_time.is_some_and(|time| times.contains(&time))
@@ -109,6 +120,7 @@ impl StatedOrigin {
     /// Returns whether a payment that precedes the block of `ledger_time` can match.
     pub fn may_precede(&self, ledger_time: Micros) -> bool {
         let days = self.date.iter().map(|(_, times)| times).chain(&self.acceptance_times);
-        days.map(|times| times.start).min().is_none_or(|start| start <= ledger_time + MAX_DATE_LEAD)
+        let first_time = days.map(|times| times.start).min();
+        !self.has_invalid_date && first_time.is_none_or(|own| own <= ledger_time + MAX_DATE_LEAD)
     }
 }

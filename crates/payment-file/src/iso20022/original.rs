@@ -35,6 +35,8 @@ pub struct Original {
     pub(super) agents: [Option<Agent>; 2],
     /// The earliest of [`DATE_PATHS`].
     pub(super) date: Option<Date>,
+    /// Whether one of those has another text than a date.
+    has_invalid_date: bool,
     /// Present only if `OrgnlTxId` alone selects the payment.
     origin: Option<StatedOrigin>,
     /// Whether `OrgnlTxId` may be the `RtrId` of a return of the payment with this UETR.
@@ -76,13 +78,16 @@ impl Original {
         position_path: &str,
         currency: Currency,
     ) -> Result<Self> {
-        let dates = DATE_PATHS.into_iter().flat_map(|path| record.list_texts(path));
+        let texts = DATE_PATHS.into_iter().flat_map(|path| record.list_texts(path));
+        let texts = texts.map(str::trim_ascii).filter(|text| !text.is_empty());
+        let dates = Vec::from_iter(texts.map(parse_date));
         let mut original = Self {
             position: record.find_text(position_path)?.and_then(|text| text.parse().ok()),
             payer_bank: None,
             payee_bank: None,
             agents: [None, None],
-            date: dates.flat_map(|text| parse_date(text.trim_ascii())).min(),
+            date: dates.iter().flatten().min().copied(),
+            has_invalid_date: dates.iter().any(Result::is_err),
             origin: None,
             may_name_return: false,
             ids: Default::default(),
@@ -109,7 +114,10 @@ impl Original {
         time_zone: &TimeZone,
     ) {
         if self.has_reusable_name() {
-            self.origin = StatedOrigin::new(self.date, accepted_at, message_id, time_zone);
+            self.origin = match self.has_invalid_date {
+                true => Some(StatedOrigin::from_invalid_date()),
+                false => StatedOrigin::new(self.date, accepted_at, message_id, time_zone),
+            };
         }
     }
 

@@ -1,4 +1,4 @@
-//! The records in which a pacs.002 or a pacs.028 names the messages of its originals.
+//! The records in which a pacs.002, a pacs.004 or a pacs.028 names the messages of its originals.
 
 use std::collections::HashMap;
 

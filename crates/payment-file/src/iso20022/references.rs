@@ -145,22 +145,29 @@ pub(super) fn list_possible_references(
     record: &Record,
 ) -> Vec<Reference> {
     let find_first = |path| record.list_texts(path).next().map(str::trim_ascii);
+    // A relay may have wrapped a line inside a UETR or a position.
+    let find_unwrapped =
+        |path| find_first(path).map(|own| String::from_iter(own.split_whitespace()));
     if let Some(id) = find_own_id(kind, record) {
         return list_id_spellings(id);
     } else if kind.is_transfer() {
-        return Vec::from_iter(find_first("PmtId/UETR").and_then(|text| parse_uetr(text).ok()));
+        return Vec::from_iter(
+            find_unwrapped("PmtId/UETR").and_then(|text| parse_uetr(&text).ok()),
+        );
     }
     let (position, message_id) =
-        (find_first("OrgnlClrSysRef").unwrap_or_default(), header.get_id("MsgId"));
-    let originals = match (find_first("OrgnlUETR"), find_first("OrgnlTxId")) {
-        (Some(uetr), _) => vec![parse_uetr(uetr).ok()],
+        (find_unwrapped("OrgnlClrSysRef").unwrap_or_default(), header.get_id("MsgId"));
+    let originals = match (find_unwrapped("OrgnlUETR"), find_first("OrgnlTxId")) {
+        (Some(uetr), _) => vec![parse_uetr(&uetr).ok()],
         (None, Some(id)) if !position.contains(':') && !is_absent_id(id) => {
             Vec::from_iter(list_id_spellings(id).into_iter().map(Some))
         }
         (None, _) => vec![None],
     };
     let message_id = message_id.unwrap_or_default();
-    Vec::from_iter(originals.iter().map(|own| derive_reference(message_id, own.as_ref(), position)))
+    Vec::from_iter(
+        originals.iter().map(|own| derive_reference(message_id, own.as_ref(), &position)),
+    )
 }
 
 /// Returns the ids of any transaction, and omits those that the schemas would not allow.

@@ -94,11 +94,7 @@ impl ReturnInstruction {
         }
         let mut original = Original::parse_record(record, "OrgnlClrSysRef", currency)?;
         (original.payer_bank, original.payee_bank) = (Some(payer_bank), Some(payee_bank));
-        original.set_origin(
-            None,
-            record.get_id("OrgnlGrpInf/OrgnlMsgId").unwrap_or_default(),
-            &rules.time_zone,
-        );
+        original.set_origin(None, transaction.original_message_id, &rules.time_zone);
         Ok(Self {
             line: record.line,
             positions: Vec::from_iter(original.position),
@@ -249,7 +245,7 @@ async fn check_own_id(
 async fn locate_credits(
     client: &Client,
     instructions: &mut [ReturnInstruction],
-) -> Result<(), ClientError> {
+) -> Result<(), RunError> {
     let mut indexes = HashMap::<_, Vec<_>>::new();
     for (index, instruction) in instructions.iter().enumerate() {
         for reference in instruction.original.list_references() {
@@ -282,7 +278,18 @@ async fn locate_credits(
         }
         instructions.iter().all(|instruction| !instruction.positions.is_empty())
     };
-    scan_feed(oldest, read_page, visit_page).await
+    let skipped_height = scan_feed(oldest, read_page, visit_page).await?;
+    for ReturnInstruction { line, original, positions, .. } in instructions {
+        if let [position] = positions[..]
+            && original.has_reusable_name()
+            && position.height < skipped_height
+        {
+            Err(anyhow!(
+                "line {line}: no replica has block {skipped_height}, which may have a later credit with that OrgnlTxId than the one at {position}; name the credit in OrgnlClrSysRef"
+            ))?;
+        }
+    }
+    Ok(())
 }
 
 /// A valid pacs.004 whose credits are not looked up yet.

@@ -6,8 +6,8 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    AccountId, BankId, ContentTag, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms,
-    Reference, Rejection, hash_value,
+    AccountId, BankId, ContentTag, Digest, EntryPosition, Height, Outcome, PaymentStatus,
+    PaymentTerms, Reference, Rejection, hash_value,
 };
 
 use super::conflicts::{
@@ -58,6 +58,10 @@ pub(super) fn convert_error(error: ClientError) -> Answer {
     if let ClientError::Refused(reason) = error { Answer::Refused(reason) } else { Answer::Unknown }
 }
 
+pub(crate) fn create_claim_reference(digest: Digest) -> Reference {
+    format!("C{}", hex::encode(&digest.0[..15])).try_into().expect("it has 31 ASCII characters")
+}
+
 /// Returns the amount of a claim that identifies `reference`.
 fn derive_amount(reference: &Reference) -> u64 {
     let [a, b, c, d, ..] = hash_value("claimed-reference", reference).0;
@@ -65,7 +69,7 @@ fn derive_amount(reference: &Reference) -> u64 {
 }
 
 /// Returns the height from which the ledger has the other claim that prevails over `row`, if one does.
-async fn submit_claim(ledger: &impl Ledger, row: Row) -> Result<Option<Height>, Answer> {
+pub(super) async fn submit_claim(ledger: &impl Ledger, row: Row) -> Result<Option<Height>, Answer> {
     let request = ledger.sign_request(row.create_operation(), String::new()).await;
     match ledger.submit_request(request.map_err(convert_error)?).await {
         Answer::Rejected { reason: Rejection::ReferenceConflict, height } => Ok(Some(height)),
@@ -140,6 +144,20 @@ impl Derivation {
         })
     }
 
+    /// Returns the position of a copy's claim that only the retained history still has.
+    pub async fn find_expired_claim(
+        &self,
+        ledger: &impl Ledger,
+    ) -> Result<Option<EntryPosition>, ClientError> {
+        let claim = self.create_claim(self.get_own_reference());
+        let status = read_reference_status(ledger, &claim, 0).await?;
+        let Some(position) = status.get_position() else { return Ok(None) };
+        let is_expired_copy = self.read_claim(ledger, position.height).await? == Claim::Unused
+            && (ledger.fetch_payment(position).await?)
+                .is_some_and(|entry| has_row_content(ledger, &entry, &claim));
+        Ok(is_expired_copy.then_some(position))
+    }
+
     /// Returns the result of the return of the credit at `credit` that has the claimed reference.
     pub async fn find_claimed_result(
         &self,
@@ -206,6 +224,30 @@ impl Derivation {
         reference: &Reference,
     ) -> Result<(), Answer> {
         submit_claim(ledger, self.create_claim(reference)).await.map(drop)
+    }
+
+    fn create_rejection_claim(&self, reference: &Reference) -> Row {
+        self.create_row(&create_claim_reference(hash_value("rejection-claim", reference)), 1, None)
+    }
+
+    /// Records that a recall may be rejected under `reference`, which no query could show.
+    pub async fn claim_rejection(
+        &self,
+        ledger: &impl Ledger,
+        reference: &Reference,
+    ) -> Result<(), Answer> {
+        submit_claim(ledger, self.create_rejection_claim(reference)).await.map(drop)
+    }
+
+    /// Returns whether [`Self::claim_rejection`] has preceded this call. Its request leaves no record.
+    pub async fn has_rejection_claim(
+        &self,
+        ledger: &impl Ledger,
+        reference: &Reference,
+    ) -> Result<bool, Answer> {
+        let mut probe = self.create_rejection_claim(reference);
+        (probe.payment.amount, probe.terms.is_rejection_final) = (2, false);
+        Ok(submit_claim(ledger, probe).await?.is_some())
     }
 
     pub fn has_same_claim(&self, other: &Self) -> bool {

@@ -19,8 +19,8 @@ mod spaced_ids;
 mod unpaid_rows;
 
 pub(crate) use self::added_rows::find_added_rows;
-pub(crate) use self::claims::SharedReference;
 pub use self::claims::{Claim, Derivation};
+pub(crate) use self::claims::{SharedReference, create_claim_reference};
 pub(crate) use self::declaration::EditedList;
 pub(crate) use self::equal_lists::{PaymentClaim, describe_equal_list};
 pub(crate) use self::ledger::RECEIPT_CHUNK_LENGTH;

@@ -17,7 +17,7 @@ pub(super) async fn check_new_transactions(
     results: &mut [RowResult],
 ) -> Result<(), RunError> {
     let Source::Message(message) = &list.source else { return Ok(()) };
-    for index in find_spaced_copies(ledger, &list.rows).await? {
+    for index in find_spaced_copies(ledger, &list.rows, 0).await? {
         results[index] = create_incomparable_result();
     }
     for (row, result) in

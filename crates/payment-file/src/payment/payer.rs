@@ -17,6 +17,7 @@ use super::claims::select_reference;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::dropped_records::restore_record;
 use super::request_window::RequestWindow;
+use super::spaced_ids::claim_spaces;
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::PaymentList;
 
@@ -223,6 +224,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                 if previous_status == RowStatus::Unknown {
                     Box::pin(restore_record(&ledger, &row)).await?;
                 }
+                Box::pin(claim_spaces(&ledger, &row)).await?;
                 select_reference(&ledger, row).await
             };
             let row = match prepare_row.await {

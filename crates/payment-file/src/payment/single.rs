@@ -1,7 +1,7 @@
-//! Pays one transaction of a message. An instant one is sent without first asking for its status.
+//! Pays one transaction of a message. An instant one with a UETR is sent without first asking for its status.
 
 use wulan_client::ClientError;
-use wulan_types::{Height, PaymentStatus, Rejection};
+use wulan_types::{Entry, EntryPosition, Height, PaymentStatus, Rejection};
 
 use super::attributes::compare_attributes;
 use super::claims::select_reference;
@@ -10,13 +10,18 @@ use super::conflicts::{
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
 use super::dropped_records::restore_record;
-use super::spaced_ids::find_spaced_copies;
+use super::spaced_ids::{claim_spaces, find_spaced_copies};
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
 async fn submit_row(ledger: &impl Ledger, row: &Row) -> Result<Answer, ClientError> {
     let request = ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
     Ok(ledger.submit_request(request).await)
+}
+
+async fn prepare_records(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
+    restore_record(ledger, row).await?;
+    claim_spaces(ledger, row).await
 }
 
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
@@ -30,13 +35,13 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
 }
 
 async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
-    if !Box::pin(find_spaced_copies(ledger, std::slice::from_ref(row))).await?.is_empty() {
+    if !Box::pin(find_spaced_copies(ledger, std::slice::from_ref(row), 0)).await?.is_empty() {
         return Ok(create_incomparable_result());
     }
     for _ in 0..MAX_ROUNDS {
         let answer = match row.derivation {
             // Boxed, so that the future of a payment stays small.
-            None => match Box::pin(restore_record(ledger, row)).await {
+            None => match Box::pin(prepare_records(ledger, row)).await {
                 Ok(()) => submit_row(ledger, row).await?,
                 Err(answer) => answer,
             },
@@ -59,6 +64,20 @@ async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, Client
     Err(ClientError::Timeout)
 }
 
+/// Returns whether the transfer of `entry` has only used the id of `row` on another day, so that a valid
+/// `row` would be a new payment. No content tag covers the dates.
+async fn is_earlier_use(
+    ledger: &impl Ledger,
+    row: &Row,
+    (entry, position): &(Entry, EntryPosition),
+) -> Result<bool, ClientError> {
+    let subjects = [row.create_subject()].into_iter();
+    Ok(!row.reference.is_uuid()
+        && entry.operation.get_return().is_none()
+        && row.terms.date.is_some_and(|own| Some(own) != entry.operation.get_terms().date)
+        && ledger.read_statuses(subjects, position.height).await? == [PaymentStatus::Unused])
+}
+
 /// Returns a rejection or `None` if no copy of the transaction has settled under the reference of `row`.
 async fn find_reference_result(
     ledger: &impl Ledger,
@@ -68,6 +87,7 @@ async fn find_reference_result(
     let status = read_reference_status(ledger, row, min_height).await?;
     let is_unpaid = matches!(status, PaymentStatus::Unused | PaymentStatus::Rejected { .. });
     let result = match fetch_first_entry(ledger, status).await? {
+        Some(first) if is_earlier_use(ledger, row, &first).await? => return Ok(None),
         Some(first) if has_row_content(ledger, &first.0, row) => {
             let result =
                 compare_attributes(ledger, row, wait_for_result(ledger, first).await).await?;
@@ -103,6 +123,9 @@ pub async fn find_recorded_result(
     let mut results = Vec::new();
     for row in rows {
         results.extend(find_reference_result(ledger, row, min_height).await?);
+    }
+    if !find_spaced_copies(ledger, rows, min_height).await?.is_empty() {
+        results.push(create_incomparable_result());
     }
     let get_precedence = |result: &RowResult| match result.status {
         RowStatus::Settled => 2,

@@ -1,38 +1,199 @@
-//! Stops a transaction whose id has spaces, if the same content was paid under that id without them.
+//! Stops a transaction if the same content has a result under its id with other spaces.
 //!
-//! A relay that wraps lines can add a space. But `1 23` can also be another id than `123`, so such a
-//! transaction gets no final result.
+//! A relay that wraps or trims lines can add, lose or move a space. But `1 23` can also be another id
+//! than `123`, so such a transaction gets no final result. An id has too many spellings to look all
+//! up, so the first one with spaces is recorded in a claim, which all of them derive.
 
 use wulan_client::ClientError;
-use wulan_types::{PaymentStatus, StatusSubject};
+use wulan_types::{
+    ContentRule, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms, Reference, Rejection,
+    StatusSubject, hash_value,
+};
 
-use super::Ledger;
+use super::claims::{convert_error, create_claim_reference, submit_claim};
+use super::conflicts::has_row_content;
+use super::{Answer, Ledger};
+use crate::iso20022::check_id_spelling;
 use crate::list::Row;
 
-/// Returns the indexes of those `rows` that are unused, and may be such copies.
+/// The rows whose subjects are in memory at a time.
+const CHUNK_LENGTH: usize = 100_000;
+
+/// Returns the `TxId` or the `RtrId` that is the reference of `row`, unless it is irregular.
+fn find_id(row: &Row) -> Option<&str> {
+    let is_message = row.terms.content_tag?.rule == ContentRule::ISO_TRANSACTION;
+    let is_id = row.derivation.is_none() && !row.reference.is_uuid();
+    Some(row.reference.as_str()).filter(|id| is_message && is_id && check_id_spelling(id).is_ok())
+}
+
+/// Returns a mask with a bit for each character of `id` but its spaces, which is set if a space precedes it.
+fn encode_spaces(id: &str) -> u64 {
+    let word_starts = id.split(' ').scan(0, |start, word| {
+        Some(std::mem::replace(start, *start + word.chars().count() as u32))
+    });
+    word_starts.skip(1).fold(0, |mask, index| mask | 1_u64.checked_shl(index).unwrap_or(0))
+}
+
+/// Returns `id` with the spaces of `mask`.
+fn apply_spaces(id: &str, mask: u64) -> String {
+    let mut text = String::new();
+    for (index, character) in (0..).zip(id.chars().filter(|&own| own != ' ')) {
+        text.extend(mask.checked_shr(index).is_some_and(|own| own & 1 == 1).then_some(' '));
+        text.push(character);
+    }
+    text
+}
+
+/// The claim is a rejected payment, whose amount is the mask of the spaces.
+fn create_claim(row: &Row, id: &str) -> Row {
+    let reference = create_claim_reference(hash_value("space-claim", &id.replace(' ', "")));
+    let content_tag = row.terms.content_tag;
+    let terms = PaymentTerms { is_rejection_final: true, content_tag, ..PaymentTerms::default() };
+    let (account, amount) = (row.payment.from, encode_spaces(id));
+    let mut claim = Row::create_unpayable(account.bank, reference, terms);
+    (claim.payment.from, claim.payment.to, claim.payment.amount) = (account, account, amount);
+    claim
+}
+
+/// Lists the spellings that have no claim: that without spaces, and those with doubled spaces, which
+/// release 0.5.0 has paid.
+fn list_unclaimed_spellings(reference: &Reference) -> Vec<Reference> {
+    let id = reference.as_str();
+    let doubled = id.match_indices(' ').map(|(index, _)| [&id[..=index], &id[index..]].concat());
+    let texts = [id.replace(' ', ""), id.replace(' ', "  ")].into_iter().chain(doubled);
+    let mut spellings = Vec::from_iter(texts.flat_map(Reference::try_from));
+    spellings.retain(|own| own != reference);
+    spellings.dedup();
+    spellings
+}
+
+/// Without a date, the status needs no search, and shows a record that expires before `row`.
+fn create_respelled_subject(row: &Row, reference: Reference) -> StatusSubject {
+    let mut subject = row.create_subject();
+    if let StatusSubject::Payment { transfer, .. } = &mut subject {
+        (transfer.reference, transfer.terms.date) = (reference, None);
+    }
+    subject
+}
+
+/// Returns whether `status`, of another spelling, shows a copy of `row`. A row that only records a
+/// rejection need not stop for another one.
+async fn is_copy(
+    ledger: &impl Ledger,
+    row: &Row,
+    status: PaymentStatus,
+) -> Result<bool, ClientError> {
+    let is_payable = row.payment.from != row.payment.to;
+    Ok(match status {
+        PaymentStatus::Unused => false,
+        PaymentStatus::Rejected { .. } => is_payable,
+        // The accounts are no part of the message.
+        PaymentStatus::Conflict { position, .. } => {
+            ledger.fetch_payment(position).await?.is_some_and(|entry| {
+                has_row_content(ledger, &entry, row)
+                    && (is_payable || !matches!(entry.outcome, Outcome::Rejected(_)))
+            })
+        }
+        _ => true,
+    })
+}
+
+/// Returns whether the claim at `position` is that of a copy of `row`, which may still be in flight.
+async fn has_claimed_copy(
+    ledger: &impl Ledger,
+    row: &Row,
+    position: EntryPosition,
+) -> Result<bool, ClientError> {
+    let Some(claim) = ledger.fetch_payment(position).await? else { return Ok(true) };
+    let spelling = (claim.operation.get_transfer()).and_then(|(.., mask)| {
+        Reference::try_from(apply_spaces(row.reference.as_str(), mask)).ok()
+    });
+    let Some(spelling) = spelling.filter(|own| *own != row.reference) else { return Ok(false) };
+    let subjects = [create_respelled_subject(row, spelling)].into_iter();
+    match ledger.read_statuses(subjects, position.height).await?[0] {
+        PaymentStatus::Unused => {
+            Ok(row.payment.from != row.payment.to && has_row_content(ledger, &claim, row))
+        }
+        status => is_copy(ledger, row, status).await,
+    }
+}
+
+/// `statuses` are those of the claim of `row`, and of its unclaimed spellings.
+async fn has_copy(
+    ledger: &impl Ledger,
+    row: &Row,
+    statuses: &[PaymentStatus],
+) -> Result<bool, ClientError> {
+    for &status in statuses.iter().skip(1) {
+        if is_copy(ledger, row, status).await? {
+            return Ok(true);
+        }
+    }
+    match statuses {
+        [PaymentStatus::Conflict { position, .. }, ..] => {
+            has_claimed_copy(ledger, row, *position).await
+        }
+        _ => Ok(false),
+    }
+}
+
+/// Returns the indexes of those `rows` that are unused at `min_height` or later, and may be such copies.
 pub(super) async fn find_spaced_copies(
     ledger: &impl Ledger,
     rows: &[Row],
+    min_height: Height,
 ) -> Result<Vec<usize>, ClientError> {
-    let (mut indexes, mut subjects) = (Vec::new(), Vec::new());
-    for (index, row) in rows.iter().enumerate() {
-        if row.reference.as_str().contains(' ')
-            && let Ok(reference) = row.reference.as_str().replace(' ', "").try_into()
-            && let StatusSubject::Payment { mut transfer, credit } = row.create_subject()
-        {
-            // Without a date, the status shows a record that expires before the row.
-            (transfer.reference, transfer.terms.date) = (reference, None);
-            indexes.push(index);
-            subjects.extend([row.create_subject(), StatusSubject::Payment { transfer, credit }]);
+    let list_subjects = |row: &Row| {
+        let Some(id) = find_id(row) else { return Vec::new() };
+        let others = (list_unclaimed_spellings(&row.reference).into_iter())
+            .map(|own| create_respelled_subject(row, own));
+        [create_claim(row, id).create_subject()].into_iter().chain(others).collect()
+    };
+    let mut indexes = Vec::new();
+    for (first_index, chunk) in (0..).step_by(CHUNK_LENGTH).zip(rows.chunks(CHUNK_LENGTH)) {
+        let subjects = Vec::from_iter(chunk.iter().map(list_subjects));
+        let counts = Vec::from_iter(subjects.iter().map(Vec::len));
+        let subjects = Vec::from_iter(subjects.into_iter().flatten()).into_iter();
+        let mut statuses = ledger.read_statuses(subjects, min_height).await?.into_iter();
+        for ((index, row), count) in (first_index..).zip(chunk).zip(counts) {
+            let statuses = Vec::from_iter(statuses.by_ref().take(count));
+            indexes.extend(has_copy(ledger, row, &statuses).await?.then_some(index));
         }
     }
-    let statuses = ledger.read_statuses(subjects.into_iter(), 0).await?;
-    let is_copy = |pair: &[_]| {
-        matches!(
-            pair,
-            [PaymentStatus::Unused, PaymentStatus::Settled(_) | PaymentStatus::Reserved(_)]
-        )
+    let subjects = Vec::from_iter(indexes.iter().map(|&index| rows[index].create_subject()));
+    let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
+    let pairs = indexes.into_iter().zip(statuses);
+    Ok(pairs.filter(|(_, own)| *own == PaymentStatus::Unused).map(|(index, _)| index).collect())
+}
+
+/// Records the spaces of the id of `row` for as long as its record lasts. After an error, `row` must
+/// not be sent.
+pub(super) async fn claim_spaces(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
+    let Some(id) = find_id(row).filter(|id| id.contains(' ')) else { return Ok(()) };
+    let mut claim = create_claim(row, id);
+    // A return has the standard lifetime, whatever its date.
+    claim.terms.date = row.terms.date.filter(|_| row.credit_return.is_none());
+    let height = match submit_claim(ledger, claim).await {
+        Ok(Some(height)) => height,
+        Err(answer @ Answer::Inconclusive(Rejection::Expired | Rejection::Conflict)) => {
+            return Err(answer);
+        }
+        // Whatever keeps the claim from a record also stops a new `row`, and a repeat needs its result.
+        Ok(None) | Err(Answer::Inconclusive(_)) => return Ok(()),
+        Err(answer) => return Err(answer),
     };
-    let pairs = indexes.into_iter().zip(statuses.chunks(2));
-    Ok(pairs.filter(|(_, pair)| is_copy(pair)).map(|(index, _)| index).collect())
+    let copies = find_spaced_copies(ledger, std::slice::from_ref(row), height).await;
+    match copies.map_err(convert_error)?.is_empty() {
+        true => Ok(()),
+        false => Err(Answer::Inconclusive(Rejection::ContentNotComparable)),
+    }
+}
+
+#[test]
+fn a_mask_restores_the_spaces_in_any_spelling() {
+    for id in ["A B", "ÄÖ 1 23", "AB", &"A ".repeat(18)[..35], &format!("{} B", "A".repeat(33))] {
+        for spelling in [id.replace(' ', ""), id.replace(' ', "  ")] {
+            assert_eq!(apply_spaces(&spelling, encode_spaces(id)), id);
+        }
+    }
 }
