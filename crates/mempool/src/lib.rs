@@ -31,6 +31,7 @@ pub use coding::{CodingResult, CodingTask};
 pub use config::MempoolConfig;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
+pub use producer::compute_excess_rate;
 pub use routing::AdmissionState;
 pub use timing::TickState;
 

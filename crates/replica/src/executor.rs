@@ -288,13 +288,12 @@ impl TentativeBlock {
             commitments: commitments.cloned(),
             decision: decision.into(),
         };
-        for lane in state
-            .history
-            .add_block(&block, header_digest, &batches, time_step, state.get_rules())
-            .list_members()
+        let (rules, bank_count) = (state.get_rules(), execution.participants.banks.len());
+        for (lane, duration) in
+            state.history.add_block(&block, header_digest, &batches, time_step, rules, bank_count)
         {
-            state.members[usize::from(lane)]
-                .close_lane(state.ledger_time.saturating_add(parameters.lane_closure_us));
+            let until = state.ledger_time.saturating_add(duration.max(parameters.lane_closure_us));
+            state.members[usize::from(lane)].close_lane(until);
         }
         state.logged_request_count += block.entries.len() as u64;
         if ends_epoch {

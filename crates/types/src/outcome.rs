@@ -82,7 +82,7 @@ pub enum Rejection {
     #[error("fewer than a quorum of banks approved the proposal")]
     InsufficientApprovals,
     #[error(
-        "the action names an unknown bank or terminal, an invalid address or a weak or retired key, or leaves no protocol to run"
+        "the action names an unknown bank or terminal, an invalid address, a weak or retired key or an admin key as the agent, or leaves no protocol to run"
     )]
     InvalidArgument,
     #[error("the proposal's approvals have expired")]

@@ -38,6 +38,8 @@ pub struct Rules {
     /// A barred admin key needs its approver to enrol the settlement agent again, and cannot be
     /// its own approver.
     pub enforces_second_key: bool,
+    /// An admin key, which its bank cannot revoke, cannot become the settlement agent.
+    pub requires_revocable_agent: bool,
     /// An error that other protocols have had only at higher loads does not acquit a slow protocol.
     pub discounts_loaded_trials: bool,
     /// A late leader that raises the members' latency is replaced, although reports have used up the back-off.
@@ -52,6 +54,8 @@ pub struct Rules {
     pub renews_reservations: bool,
     /// What a lane carries above its limit leaves the others at least a quarter of theirs.
     pub separates_lane_excess: bool,
+    /// A lane above its limit may carry only what a correct one needs, and stays closed until it has made up for more.
+    pub limits_lane_excess: bool,
     /// The first ledger time needs a terminal's clock, also if all members' clocks agree.
     pub confirms_first_time: bool,
 }
@@ -65,6 +69,7 @@ impl Rules {
             consumes_repeated_approvals: has_version_6,
             expires_used_approvals: has_version_6,
             enforces_second_key: has_version_6,
+            requires_revocable_agent: has_version_6,
             discounts_loaded_trials: has_version_6,
             replaces_slowing_leaders: has_version_6,
             moves_close_with_zone: has_version_6,
@@ -72,6 +77,7 @@ impl Rules {
             tolerates_clock_spread: has_version_6,
             renews_reservations: has_version_6,
             separates_lane_excess: has_version_6,
+            limits_lane_excess: has_version_6,
             confirms_first_time: has_version_6,
         }
     }

@@ -555,8 +555,9 @@ impl ModelHost for LedgerModel<'_> {
         self.authority.is_suspended(bank)
     }
 
-    fn is_enrolled(&self, key: &PublicKey) -> bool {
+    fn can_be_agent(&self, key: &PublicKey) -> bool {
         self.authority.get_bank(key).is_some()
+            && !(self.references.rules.requires_revocable_agent && self.authority.is_admin(key))
     }
 
     fn get_day(&self) -> Day {

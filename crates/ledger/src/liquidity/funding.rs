@@ -52,10 +52,13 @@ impl State {
         &mut self,
         agent: Option<SettlementAgent>,
     ) -> Result<(), Rejection> {
-        let is_enrolled = agent.is_none_or(|agent| {
-            self.find_authority(&agent.key).is_some_and(|own| own.role != Role::Revoked)
+        let is_eligible = agent.is_none_or(|agent| {
+            self.find_authority(&agent.key).is_some_and(|own| {
+                own.role != Role::Revoked
+                    && !(self.rules.requires_revocable_agent && own.role == Role::Admin)
+            })
         });
-        require_condition(is_enrolled, Rejection::InvalidArgument)?;
+        require_condition(is_eligible, Rejection::InvalidArgument)?;
         self.totals.settlement_agent.agent = agent;
         if let Some(agent) = agent {
             let change = self.fundings.set_value(hash_appointment(agent.key), Default::default());

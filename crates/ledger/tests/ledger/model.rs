@@ -86,8 +86,10 @@ impl ModelHost for Model {
         false
     }
 
-    fn is_enrolled(&self, key: &PublicKey) -> bool {
-        self.owners.contains_key(key) && !self.revoked.contains(key)
+    fn can_be_agent(&self, key: &PublicKey) -> bool {
+        self.owners.contains_key(key)
+            && !self.revoked.contains(key)
+            && !(self.references.rules.requires_revocable_agent && self.admins.contains_key(key))
     }
 
     fn get_day(&self) -> Day {

@@ -183,3 +183,26 @@ fn unexpired_approvals_have_a_limit() {
     fixture.time += DAY;
     assert_eq!(approve_limits(&mut fixture, 0..1), Applied);
 }
+
+const ADMIN: KeyName = ("admin", 0, 0);
+
+fn appoint_admin_key(fixture: &mut Fixture) -> Outcome {
+    let agent = SettlementAgent { key: fixture.get_key(ADMIN), daily_limit: 100 };
+    fixture.run_consortium_action(ConsortiumAction::SetSettlementAgent(Some(agent)))
+}
+
+#[test]
+fn an_admin_key_cannot_become_the_settlement_agent() {
+    for (version, expected) in [(5, Applied), (6, Rejected(InvalidArgument))] {
+        assert_eq!(appoint_admin_key(&mut Fixture::with_rules_version(Some(version))), expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the agent cannot be revoked")] // journal/bugs/b2601-admin-key-as-agent.md
+fn a_bank_can_revoke_an_agent_that_version_5_has_appointed() {
+    let mut fixture = Fixture::with_rules_version(Some(5));
+    assert_eq!(appoint_admin_key(&mut fixture), Applied);
+    let revocation = BankAction::RevokeTerminal { terminal: fixture.get_key(ADMIN) };
+    assert_eq!(fixture.run_bank_action(0, revocation), Applied, "the agent cannot be revoked");
+}

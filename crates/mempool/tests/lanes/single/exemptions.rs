@@ -86,3 +86,26 @@ fn full_disk_takes_one_revocation_of_another_bank_in_ten_seconds() {
     });
     assert_eq!(sealed_counts, [1, 0, 1]);
 }
+
+/// A lane that exceeded this rate would be closed, and with all lanes closed no block could end that.
+#[test]
+fn lane_over_its_quota_keeps_to_the_excess_rate_at_any_heartbeat_interval() {
+    const DURATION_S: u64 = 10;
+    const BANK_COUNT: u16 = 4;
+    let mut fixture =
+        Fixture::new(MempoolConfig { heartbeat_interval_us: 1, ..MempoolConfig::default() });
+    fixture.mempool.set_producing(fixture.now, true);
+    fixture.mempool.set_over_quota(true);
+    let (mut byte_count, mut request_count) = (0, 0);
+    for _ in 0..DURATION_S * 500 {
+        (0..BANK_COUNT).for_each(|bank| _ = submit_revocation(&mut fixture, "admin", bank));
+        for batch in fixture.run_iteration(2 * MILLISECOND).sealed {
+            byte_count += batch.get_full_length() as u64;
+            request_count += batch.requests.len() as u64;
+            fixture.advance_lane(0, batch.id.get_tip(), false);
+        }
+    }
+    assert_eq!(request_count, DURATION_S * u64::from(BANK_COUNT));
+    let max_bytes = DURATION_S * wulan_mempool::compute_excess_rate(BANK_COUNT.into());
+    assert!(byte_count < max_bytes, "byte_count is {byte_count}, expected below {max_bytes}");
+}

@@ -36,7 +36,7 @@ const OLD_SEGMENT_BLOCKS: u64 = 256;
 const ENTRY_BYTES: usize = 64;
 /// More than a correct lane has in flight when it reaches its quota.
 const MAX_EXCESS_BYTES: u64 = 256 << 20;
-/// More than the heartbeats and control records of a correct lane.
+/// What a lane may carry above its quota without [`Rules::limits_lane_excess`].
 const EXCESS_BYTES_PER_S: u64 = 256 << 10;
 
 /// Returns what one member stores for `request_count` requests of `full_bytes` in total.
@@ -55,7 +55,7 @@ struct MemberHistory {
     archived_height: Height,
     /// Whether it has ever attested. Its host forgets that with the loss of its disk.
     has_archive: bool,
-    /// What its lane has carried above its quota, less [`EXCESS_BYTES_PER_S`].
+    /// What its lane has carried above its quota, less the permitted rate.
     excess_bytes: u64,
 }
 
@@ -240,7 +240,7 @@ impl HistoryState {
     }
 
     /// Adds the executed `block` with `digest`, which has advanced ledger time by `time_step`.
-    /// Returns the lanes whose owners ignore their quota.
+    /// Returns the lanes whose owners ignore their quota, each with the least time for its closure.
     pub fn add_block(
         &mut self,
         block: &Block,
@@ -248,7 +248,8 @@ impl HistoryState {
         batches: &[Arc<Batch>],
         time_step: Micros,
         rules: Rules,
-    ) -> ReplicaSet {
+        bank_count: usize,
+    ) -> Vec<(ReplicaId, Micros)> {
         let height = block.header.height;
         // A larger step is an outage or a common error of the clocks, which must expire nothing.
         let age_step = if time_step <= MAX_CLOCK_STEP { time_step } else { 0 };
@@ -263,7 +264,11 @@ impl HistoryState {
         if self.closed_height + 1 == height {
             self.opened_at = self.age_clock;
         }
-        let violators = self.add_batches(height, batches, age_step, rules);
+        let excess_rate = match rules.limits_lane_excess {
+            true => wulan_mempool::compute_excess_rate(bank_count),
+            false => EXCESS_BYTES_PER_S,
+        };
+        let violators = self.add_batches(height, batches, excess_rate * age_step / SECOND, rules);
         if changes_keys
             || self.open_bytes >= MAX_SEGMENT_BYTES
             || height - self.closed_height >= MAX_SEGMENT_BLOCKS
@@ -272,7 +277,13 @@ impl HistoryState {
             self.close_segment(height, digest);
         }
         self.expired_height = self.find_expired_height();
-        violators
+        // The block that closes a lane can hold its whole window, and so could each one after a fixed closure.
+        let compute_closure = |lane: ReplicaId| {
+            let debt_bytes = self.members[usize::from(lane)].excess_bytes - MAX_EXCESS_BYTES;
+            let duration = debt_bytes.saturating_mul(SECOND) / excess_rate;
+            (lane, if rules.limits_lane_excess { duration } else { 0 })
+        };
+        violators.list_members().map(compute_closure).collect()
     }
 
     fn apply_proposals(&mut self, block: &Block) {
@@ -300,12 +311,11 @@ impl HistoryState {
         &mut self,
         height: Height,
         batches: &[Arc<Batch>],
-        age_step: Micros,
+        permitted_bytes: u64,
         rules: Rules,
     ) -> ReplicaSet {
-        let allowance = EXCESS_BYTES_PER_S * age_step / SECOND;
         for member in &mut self.members {
-            member.excess_bytes = member.excess_bytes.saturating_sub(allowance);
+            member.excess_bytes = member.excess_bytes.saturating_sub(permitted_bytes);
         }
         let mut space =
             self.policy.quota_bytes.map(|quota_bytes| self.usage.compute_free_space(quota_bytes));

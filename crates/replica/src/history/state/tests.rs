@@ -45,7 +45,7 @@ impl Fixture {
         time_step: Micros,
         entries: Vec<Entry>,
         batches: &[Arc<Batch>],
-    ) -> ReplicaSet {
+    ) -> Vec<(ReplicaId, Micros)> {
         self.height += 1;
         let block = Block {
             header: create_header(self.height, &entries),
@@ -57,7 +57,7 @@ impl Fixture {
             decision: self.decision.take().into(),
         };
         let violators =
-            self.state.add_block(&block, Digest::default(), batches, time_step, self.rules);
+            self.state.add_block(&block, Digest::default(), batches, time_step, self.rules, 4);
         self.state.raise_watermark(self.rules);
         violators
     }
@@ -314,6 +314,44 @@ fn lane_is_closed_only_far_beyond_its_quota() {
     }
     assert_eq!(fixture.state.count_retained_bytes() / 1_000_000, 80);
     assert!(!fixture.state.is_lane_over_quota(0));
-    let index = (0..400).position(|_| fixture.add_block(0, Vec::new(), &batches).contains(3));
+    let index =
+        (0..400).position(|_| matches!(fixture.add_block(0, Vec::new(), &batches)[..], [(3, _)]));
     assert!(index.is_some_and(|index| index > 256), "{index:?}");
+}
+
+/// Returns the bytes a second that lane 3 stores in a day, after its first closure. Whenever it is
+/// open, and at most once in `interval_s`, it fills a block with `batch_count` batches.
+fn measure_excess_rate(version: u16, batch_count: usize, interval_s: u64) -> u64 {
+    const DURATION_S: u64 = 86_400;
+    let policy = RetentionPolicy { quota_bytes: Some(1_000_000), ..Default::default() };
+    let (mut fixture, batches) = (Fixture::new(4, policy, 0), vec![create_batch(3); batch_count]);
+    fixture.rules = Rules::from_version(version);
+    while fixture.add_block(0, Vec::new(), &batches[..1]).is_empty() {}
+    let (initial_bytes, mut time_s) = (fixture.state.count_retained_bytes(), 0);
+    while time_s < DURATION_S {
+        let closure = fixture.add_block(0, Vec::new(), &batches).pop();
+        let wait_s = closure.map_or(interval_s, |(_, duration)| (duration / SECOND).max(30));
+        for step_s in (0..wait_s).step_by(60).map(|elapsed_s| (wait_s - elapsed_s).min(60)) {
+            fixture.add_block(step_s * SECOND, Vec::new(), &[]);
+        }
+        time_s += wait_s;
+    }
+    (fixture.state.count_retained_bytes() - initial_bytes) / time_s
+}
+
+#[test]
+fn faulty_lane_stores_no_more_than_a_correct_one_may_from_version_6() {
+    let max_rate = wulan_mempool::compute_excess_rate(4) * 101 / 100;
+    for (batch_count, interval_s, min_old_rate) in [(1, 4, 200_000), (100, 1, 3_000_000)] {
+        let rates = [5, 6].map(|version| measure_excess_rate(version, batch_count, interval_s));
+        assert!(rates[0] > min_old_rate && rates[1] <= max_rate, "rates: {rates:?}");
+    }
+}
+
+/// Known issue: `journal/bugs/b1022-one-lane-fills-quota.md`.
+#[test]
+#[should_panic(expected = "the lane stores")]
+fn faulty_lane_stores_nothing_above_its_limit() {
+    let rate = measure_excess_rate(wulan_types::LATEST_RULES_VERSION, 1, 4);
+    assert_eq!(rate, 0, "the lane stores {rate} bytes a second");
 }

@@ -26,7 +26,7 @@ pub trait ModelHost {
     fn change_position(&mut self, bank: BankId, change: i128);
     fn is_frozen(&self, account: AccountId) -> bool;
     fn is_suspended(&self, bank: BankId) -> bool;
-    fn is_enrolled(&self, key: &PublicKey) -> bool;
+    fn can_be_agent(&self, key: &PublicKey) -> bool;
     /// Returns the day to which the current block belongs.
     fn get_day(&self) -> Day;
     fn get_references(&mut self) -> &mut ReferenceModel;
@@ -157,7 +157,7 @@ impl SchemeModel {
                 ),
             ]),
             ConsortiumAction::SetSettlementAgent(Some(agent)) => {
-                (!host.is_enrolled(&agent.key)).then_some(InvalidArgument)
+                (!host.can_be_agent(&agent.key)).then_some(InvalidArgument)
             }
             ConsortiumAction::SetCalendar(Some(calendar)) => find_rejection([
                 (calendar.close_second == 0 || calendar.close_second > 86_400, InvalidArgument),
