@@ -7,6 +7,8 @@ use wulan_types::{MILLISECOND, Rules, Threshold};
 
 /// Two permitted clocks differ by up to 2 s, and a measured offset includes the link's delay.
 const MAX_CLOCK_SPREAD: u64 = 2_250 * MILLISECOND;
+/// By this much, that delay can put two replicas' midpoints further apart than the lead.
+const MIDPOINT_MARGIN: u64 = MAX_CLOCK_SPREAD / 2 - MAX_TIMESTAMP_LEAD;
 
 /// Offsets of the members' clocks from the own monotonic one.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -22,7 +24,7 @@ pub(crate) struct ClockRange {
 /// The range has the median, which only a majority of fast clocks can raise. A faulty member can choose
 /// that median for each receiver, among correct clocks. But the range from the (f + 1)-th slowest to the
 /// (f + 1)-th fastest always has the median of the correct ones, and is at most 2 s long. So its midpoint
-/// at a proposer is within 1 s of the range at every voter.
+/// at a proposer is within 1 s of that at every voter, whose range therefore ends near its midpoint.
 pub(crate) fn select_clock_range(
     mut offsets: Vec<Option<i64>>,
     rules: Rules,
@@ -38,8 +40,10 @@ pub(crate) fn select_clock_range(
     let (slowest, fastest) = (slowest.min(median), fastest.max(median));
     // Execution subtracts this lead, so a correct proposer never moves ledger time past the median.
     let max_offset = median.saturating_add_unsigned(MAX_TIMESTAMP_LEAD);
-    let proposed_offset = slowest.midpoint(fastest).min(max_offset);
-    Some(ClockRange { offsets: slowest..=fastest, proposed_offset })
+    let midpoint = slowest.midpoint(fastest);
+    // A lying proposer can bring ledger time up to this end, and more than f clocks may be wrong.
+    let end = midpoint.saturating_add_unsigned(MIDPOINT_MARGIN).clamp(median, fastest);
+    Some(ClockRange { offsets: slowest..=end, proposed_offset: midpoint.min(max_offset) })
 }
 
 #[cfg(test)]
@@ -91,5 +95,26 @@ mod tests {
         let offsets = [vec![Some(0); 16], vec![Some(2_240_000); 15]].concat();
         let range = select_clock_range(offsets, Rules::from_version(6)).unwrap();
         assert_eq!(range.proposed_offset, SECOND);
+    }
+
+    /// Returns how far a lying proposer can move ledger time ahead of 16 correct clocks, with 15 wrong ones.
+    fn find_max_error() -> i64 {
+        let find_error = |error_ms: i64| {
+            let offsets = [vec![Some(0); 16], vec![Some(error_ms * 1_000); 15]].concat();
+            *select_clock_range(offsets, Rules::from_version(6)).unwrap().offsets.end()
+        };
+        (-3_000..3_000).map(find_error).max().unwrap()
+    }
+
+    #[test]
+    fn a_lying_proposer_moves_ledger_time_only_halfway_to_a_minority_of_fast_clocks() {
+        assert_eq!(find_max_error(), 1_250_000);
+    }
+
+    /// Known issue: `journal/bugs/b887-permitted-clocks-fail-leaders.md`.
+    #[test]
+    #[should_panic(expected = "ledger time is ahead")]
+    fn a_lying_proposer_cannot_move_ledger_time_towards_a_minority_of_fast_clocks() {
+        assert_eq!(find_max_error(), 0, "ledger time is ahead");
     }
 }
