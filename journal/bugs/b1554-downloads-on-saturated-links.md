@@ -11,3 +11,6 @@
 **Cost.** While most lanes queue, members that withhold batches delay a replica as they did before B605.
 
 **Test.** `batches_on_saturated_links_are_not_downloaded_too`.
+
+**What remains.** `withholder_keeps_no_replica_behind_on_saturated_links` is expected to fail. With `retention_us = 0`, the replica is not ready for 70% of an overload, and always without the withholder.
+A model that had not written the fix removed the wait again. That left 63%, and the other test downloaded 2.5 MB, so the wait is not the main cause. The batches must come over full links, behind the lanes' own.

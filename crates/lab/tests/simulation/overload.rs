@@ -223,7 +223,6 @@ fn assert_other_banks_are_served(plan: &Plan, min_count: usize) {
 
 /// Bank 0 offers three times what the uplinks carry, and the others together a sixth of it.
 #[test]
-#[should_panic(expected = "are refused or late")] // journal/bugs/b1553-large-requests-take-other-shares.md
 fn flood_of_large_requests_on_narrow_links_delays_no_other_bank() {
     let mut scenario = Scenario::parse_toml(FLOOD_SCENARIO).unwrap();
     (scenario.request_bytes, scenario.workload.bank_zipf) = (120_000, 4.5);
@@ -316,4 +315,33 @@ fn batches_on_saturated_links_are_not_downloaded_too() {
     });
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     assert!(downloaded_bytes < 100_000, "downloaded_bytes is {downloaded_bytes}");
+}
+
+/// Returns the share of the time in which member 3 is not ready, beside saturated links.
+fn measure_unready_share(has_withholder: bool) -> f64 {
+    let scenario = Scenario::parse_toml(SATURATION_SCENARIO).unwrap();
+    let mut plan = Plan::from_scenario(scenario, Policy::Fixed(ProtocolKind::Pbft), 0);
+    (plan.noise.tick_us, plan.config.mempool.retention_us) = (MILLISECOND, 0);
+    crate::support::mark_byzantine(&mut plan, &[1]);
+    let mut samples = std::collections::BTreeMap::new();
+    let outcome = wulan_lab::simulation::run_scripted_plan(&plan, |transit| {
+        let is_batch = matches!(transit.message, PeerMessage::Batch(_));
+        let is_response = matches!(transit.message, PeerMessage::TransferResponse { .. });
+        let is_withheld = (transit.from, transit.to) == (1, 3) && (is_batch || is_response);
+        transit.drop_if(has_withholder && is_withheld);
+        if transit.time < 10 * SECOND {
+            let is_ready = || (transit.get_status)(3).is_some_and(|status| status.is_ready);
+            samples.entry(transit.time / (SECOND / 10)).or_insert_with(is_ready);
+        }
+    });
+    assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
+    samples.values().filter(|&&is_ready| !is_ready).count() as f64 / samples.len() as f64
+}
+
+#[test]
+#[should_panic(expected = "is kept behind")] // journal/bugs/b1554-downloads-on-saturated-links.md
+fn withholder_keeps_no_replica_behind_on_saturated_links() {
+    let [control_share, share] = [false, true].map(measure_unready_share);
+    assert_eq!(control_share, 0.0);
+    assert!(share == 0.0, "replica 3 is kept behind for {share} of the time");
 }

@@ -148,10 +148,14 @@ impl LaneWindow {
         self.certified_memory.add_amount(context.now, memory_bytes as u64);
         let delay = 2 * timing.base_round_trip + timing.batch_interval + GROWTH_QUEUEING_DELAY;
         let initial_rate = context.limits.send_window as u64 / (INITIAL_FILL_DURATION / SECOND);
-        let rate = initial_rate + self.certified_memory.get_rate(context.now);
+        // The links may be far slower than that rate, so it counts only until a certification is due.
+        let initial_bytes = (initial_rate * timing.get_certification_timeout() / SECOND)
+            .max(MIN_QUEUE_MEMORY as u64)
+            .min(initial_rate * delay / SECOND);
+        let rate = self.certified_memory.get_rate(context.now);
         // With f members down, full certification would follow the slowest of the others.
         let certified = lane.batches.values().filter(|pending| pending.is_weakly_certified);
-        self.growth_limit = (rate.saturating_mul(delay) / SECOND) as usize
+        self.growth_limit = (initial_bytes + rate.saturating_mul(delay) / SECOND) as usize
             + certified.map(|pending| compute_batch_memory(&pending.batch)).sum::<usize>();
         let minimum = MIN_QUEUE_MEMORY.max(context.limits.send_window / EXHAUSTED_WINDOW_DIVISOR);
         // Certifying more batches then takes the CPU time that the commit of the earlier ones needs,
