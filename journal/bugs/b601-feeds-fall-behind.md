@@ -1,6 +1,6 @@
 # B601: feeds fall behind at 31 members
 
-Partly fixed. Two runs at 6a9eab24 showed it.
+Two runs at 6a9eab24 showed it.
 
 - On 31 hosts with every bank's feed, the worst feed's p99 was 1.4 s at 60,000 transfers a second, where the payers had 0.27 s. At 120,000 it was 6.0 s, and grew. The payers were no slower than without feeds.
 - `production-day.toml` ran at 12,000 a second on 24 saturated cores. Disk use stayed at 33 to 41 GB for 20 minutes. During the sabotage by ten members it rose to 59 GB, mostly in the archives, whose segments the lab deletes
@@ -24,8 +24,15 @@ for the copies that a busy owner omits and the blocks that its cache skips.
 
 **Tests.** `reader_keeps_up_with_credits_above_the_background_rate` runs in virtual time. Its control, `reader_without_payments_gets_only_the_background_rate`, takes the former path and gets a third of the blocks.
 
-## What remains
+## A saturated owner (fixed)
 
-By the code, a saturated owner serves all peers together 12 MB a second (`min_served_bytes_per_s`). So feeds still fall behind if more of one lane than that must be fetched.
-`reader_keeps_up_with_credits_above_the_rate_of_a_saturated_owner` gives the fetcher such peers, and is expected to fail.
-The runs with 31 members were not repeated, so it is unknown whether they had another cause as well.
+**Cause.** A saturated owner served all peers together 12 MB a second (`min_served_bytes_per_s`), whatever its lane carried.
+
+**Fix.** For responses of single requests, members share twice the rate of the owner's coded batches on top of that. Those are the copies for both parties, which a busy owner omits.
+
+**Rejected.** Decoding from other members' shards while the owner is slow: it takes three times the packets, from members that are as busy. Not built.
+
+**Cost.** Readers, or one faulty member, can make a saturated owner send that much more. If its uplink is the limit, its lane then carries less, and the excess is forwarded or refused. That was not measured.
+
+**Test.** `reader_keeps_up_with_credits_above_the_rate_of_a_saturated_owner` now runs the real server with two readers, instead of a model of its rate. Without the fix it gets 232 of 500 blocks.
+This did not run on real processes, and the runs with 31 members may have had another cause as well.

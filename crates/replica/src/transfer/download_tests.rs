@@ -6,11 +6,15 @@ use crate::context::Context;
 use crate::{Action, PeerMessage, ReplicaConfig, Setup};
 
 pub(crate) fn create_context() -> Context {
+    create_member_context(0)
+}
+
+pub(crate) fn create_member_context(id: ReplicaId) -> Context {
     let cluster = TestCluster::new(10);
-    let (keyring, config) = (cluster.create_keyring(0), ReplicaConfig::default());
+    let (keyring, config) = (cluster.create_keyring(id), ReplicaConfig::default());
     Context::new(Setup {
-        node_id: 0,
-        bank: Some(wulan_types::BankId(0)),
+        node_id: id,
+        bank: Some(wulan_types::BankId(id)),
         secret: [1; 32],
         genesis: cluster.genesis,
         keyring,

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     Batch, BlockCertificate, CertifiedBlock, Height, IntervalLimit, MILLISECOND, Micros,
-    NO_REPLICA, NodeId, Recipients, SECOND, SnapshotCertificate, compute_cost,
+    NO_REPLICA, NodeId, Payload, Recipients, SECOND, SnapshotCertificate, compute_cost,
     estimate_shard_record_bytes,
 };
 
@@ -33,6 +33,9 @@ const RECENT_METADATA_BYTES: usize = 4 * 1024;
 /// At least 20 s of blocks. From the disk, metadata costs the decoding of every entry, which would
 /// hold a returning member near the rate at which blocks are added.
 const RECENT_METADATA_COUNT: usize = 4_096;
+
+/// An owner serves single requests at this multiple of its lane's rate: once for each party.
+const PARTY_COUNT: u64 = 2;
 
 /// What is served without the disk.
 pub(crate) struct MemorySources<'a> {
@@ -83,8 +86,23 @@ pub(crate) struct TransferServer {
     member_limits: Limits,
     observer_limits: Limits,
     recent_metadata: RecentMetadata,
-    /// What the own lane has sent each peer for each block of the last second, with its time.
-    lane_bytes: VecDeque<(Micros, u64)>,
+    /// The blocks of the last second.
+    lane_traffic: VecDeque<LaneTraffic>,
+}
+
+/// The own lane's part of one block.
+struct LaneTraffic {
+    executed_at: Micros,
+    /// What it has sent each peer.
+    sent_bytes: u64,
+    /// The full length of the coded batches, whose requests no peer has.
+    coded_bytes: u64,
+}
+
+/// Returns whether `response` has only whole single requests, as a lane's owner sends to a query.
+fn has_only_requests(response: &TransferResponse) -> bool {
+    matches!(response, TransferResponse::Payloads(payloads)
+        if payloads.iter().all(|payload| matches!(payload, Some(Payload::Requests(_)))))
 }
 
 fn send_response(context: &mut Context, peer: NodeId, message: PeerMessage) {
@@ -110,6 +128,8 @@ impl TransferServer {
 
     pub fn handle_executed(&mut self, context: &Context, batches: &[Arc<Batch>]) {
         let own_batches = batches.iter().filter(|batch| batch.id.lane == context.keyring.own_id);
+        let coded_batches = own_batches.clone().filter(|batch| batch.is_coded());
+        let coded_bytes = coded_batches.map(|batch| batch.get_full_length() as u64).sum();
         let sizes = own_batches.map(|batch| {
             let (full_bytes, request_count) = (batch.get_full_length(), batch.requests.len());
             batch.header.value.get_code().map_or(full_bytes, |code| {
@@ -120,29 +140,35 @@ impl TransferServer {
                     )
             }) as u64
         });
-        while self.lane_bytes.pop_front_if(|(time, _)| *time + SECOND <= context.now).is_some() {}
-        self.lane_bytes.push_back((context.now, sizes.sum()));
+        let (executed_at, traffic) = (context.now, &mut self.lane_traffic);
+        while traffic.pop_front_if(|own| own.executed_at + SECOND <= executed_at).is_some() {}
+        traffic.push_back(LaneTraffic { executed_at, sent_bytes: sizes.sum(), coded_bytes });
     }
 
     /// Returns the rate of `peer`, times `factor`, for a number of active peers. They share the spare
     /// rate, so f cost no more than one. A peer that declines batches also gets the own lane's rate
     /// in their place, and a quarter more. Its download then outruns the cluster under any load.
+    /// Feeds must keep up with the own lane too, so members share a multiple of its rate if `serves_requests`.
     fn create_rate_function(
         &self,
         context: &Context,
         peer: NodeId,
         factor: u64,
+        serves_requests: bool,
     ) -> impl Fn(u64) -> u64 + use<> {
-        let spare_rate =
-            compute_spare_rate(context.config.min_served_bytes_per_s, context.load_permille);
-        let lane_rate = match context
-            .roster
-            .find_member(peer)
-            .is_some_and(|id| context.peers.get_peer(id).progress.declines_batches)
-        {
-            true => self.lane_bytes.iter().map(|(_, byte_count)| byte_count).sum::<u64>() * 5 / 4,
+        let (member, traffic) = (context.roster.find_member(peer), self.lane_traffic.iter());
+        let request_rate = match serves_requests && member.is_some() {
+            true => PARTY_COUNT * traffic.clone().map(|own| own.coded_bytes).sum::<u64>(),
             false => 0,
         };
+        let spare_rate =
+            compute_spare_rate(context.config.min_served_bytes_per_s, context.load_permille)
+                .saturating_add(request_rate);
+        let lane_rate =
+            match member.is_some_and(|id| context.peers.get_peer(id).progress.declines_batches) {
+                true => traffic.map(|own| own.sent_bytes).sum::<u64>() * 5 / 4,
+                false => 0,
+            };
         let max_rate = context.config.served_bytes_per_s;
         move |peer_count| {
             (spare_rate / peer_count + lane_rate).saturating_mul(factor).min(max_rate / peer_count)
@@ -157,7 +183,17 @@ impl TransferServer {
     }
 
     fn charge_request(&mut self, context: &Context, peer: NodeId, byte_count: usize) {
-        let get_rate = self.create_rate_function(context, peer, READ_RATE_FACTOR);
+        self.charge_read(context, peer, byte_count, false);
+    }
+
+    fn charge_read(
+        &mut self,
+        context: &Context,
+        peer: NodeId,
+        byte_count: usize,
+        serves_requests: bool,
+    ) {
+        let get_rate = self.create_rate_function(context, peer, READ_RATE_FACTOR, serves_requests);
         self.get_limits(context, peer).read_bytes.charge_user(context.now, peer, |peer_count| {
             peer_count * compute_cost(1, REQUESTS_PER_S)
                 + compute_cost(byte_count, get_rate(peer_count))
@@ -241,12 +277,13 @@ impl TransferServer {
         response: TransferResponse,
         byte_count: usize,
     ) {
-        self.charge_request(context, peer, byte_count);
+        let serves_requests = has_only_requests(&response);
+        self.charge_read(context, peer, byte_count, serves_requests);
         context.load_meter.record_response(&response);
         let message = PeerMessage::TransferResponse { id, response };
         // A delay that grew with the bytes read would make the peer ask for ever smaller pieces.
         let length = borsh::object_length(&message).unwrap_or(0);
-        let get_rate = self.create_rate_function(context, peer, 1);
+        let get_rate = self.create_rate_function(context, peer, 1, serves_requests);
         let sent_bytes = &mut self.get_limits(context, peer).sent_bytes;
         sent_bytes.charge_user(context.now, peer, |count| compute_cost(length, get_rate(count)));
         let drained_at = context.now + sent_bytes.get_backlog(context.now, peer);

@@ -4,14 +4,16 @@ use std::sync::Arc;
 
 use wulan_types::testing::{TestCluster, create_bare_block};
 use wulan_types::{AccountId, Batch, MILLISECOND, Micros, Operation, Payload, Recipients};
-use wulan_types::{RateLimiter, SECOND, Tip, compute_cost};
+use wulan_types::{ReplicaId, SECOND, Tip};
 
 use super::*;
+use crate::context::Context;
 use crate::history::History;
-use crate::transfer::download_tests::create_context;
-use crate::transfer::{FetchTag, take_request};
+use crate::transfer::download_tests::{create_context, create_member_context};
+use crate::transfer::{FetchTag, TransferServer, take_request};
 use crate::{Action, PeerMessage, TransferRequest, TransferResponse};
 
+const OWNER: ReplicaId = 1;
 const PAYEE: BankId = BankId(2);
 const DURATION: Micros = 10 * SECOND;
 /// With 24 remittances of 10 KB in each block, the payee receives 12 MB a second.
@@ -28,23 +30,61 @@ fn create_credit_batch() -> Arc<Batch> {
         Request::sign_for_committee(&*signer, &cluster.committee, time, 1, transfer, &[7; 10_000])
     };
     let requests = (1..=24).map(|amount| sign_credit(amount).unwrap()).collect();
-    Batch::sign_coded(&cluster.create_keyring(1), Tip::default(), 0, Vec::new(), requests).into()
+    Batch::sign_coded(&cluster.create_keyring(OWNER), Tip::default(), 0, Vec::new(), requests)
+        .into()
+}
+
+/// A saturated owner, whose every response also goes to a second reader.
+struct Owner {
+    context: Context,
+    server: TransferServer,
+}
+
+impl Owner {
+    fn new(min_served_bytes_per_s: u64) -> Self {
+        let mut context = create_member_context(OWNER);
+        context.config.min_served_bytes_per_s = min_served_bytes_per_s;
+        context.load_permille = 1_000;
+        Self { context, server: TransferServer::default() }
+    }
+
+    fn serve_response(&mut self, id: u64, response: &TransferResponse) {
+        let byte_count = borsh::object_length(response).unwrap();
+        for peer in [3, 0] {
+            self.server.handle_served(&mut self.context, peer, id, response.clone(), byte_count);
+        }
+    }
+
+    /// Returns the responses for the first reader that are due.
+    fn take_responses(&mut self) -> Vec<(u64, TransferResponse)> {
+        self.server.send_responses(&mut self.context);
+        let parse_action = |action| match action {
+            Action::Send {
+                to: Recipients::One(0),
+                message: PeerMessage::TransferResponse { id, response },
+            } => Some((id, response)),
+            _ => None,
+        };
+        self.context.actions.drain(..).filter_map(parse_action).collect()
+    }
 }
 
 /// Executes [`BLOCK_COUNT`] blocks, while `reader` asks for one page after another, without regard
-/// to the latest block. Returns how many blocks' remittances it received. Each peer serves `bytes_per_s`.
+/// to the latest block. Returns how many blocks' remittances it received. `bytes_per_s` is the owner's
+/// guaranteed rate.
 fn count_fetched_blocks(reader: BankId, bytes_per_s: u64) -> u64 {
     let (mut context, mut history) = (create_context(), History::default());
     context.load_permille = 1_000;
     let batch = create_credit_batch();
     let (share, mut fetched_count) = (batch.create_share(0).unwrap(), 0);
-    let (mut quotas, mut responses) = (vec![RateLimiter::default(); 10], Vec::new());
+    let mut owner = Owner::new(bytes_per_s);
     for now in (0..DURATION).step_by(10 * MILLISECOND as usize) {
-        context.now = now;
+        (context.now, owner.context.now) = (now, now);
         (1..10).for_each(|peer| context.peers.get_peer_mut(peer).heard_at = now);
         if now % BLOCK_INTERVAL == 0 {
             let block = create_bare_block(1 + now / BLOCK_INTERVAL, Vec::new());
             history.add_block(&context, &block.into(), vec![share.clone()]);
+            owner.server.handle_executed(&owner.context, std::slice::from_ref(&batch));
         }
         for action in std::mem::take(&mut context.actions) {
             let Action::Send { to: Recipients::One(peer), message } = action else { continue };
@@ -55,17 +95,15 @@ fn count_fetched_blocks(reader: BankId, bytes_per_s: u64) -> u64 {
             };
             let payload = Payload::Requests(batch.list_full_requests().collect());
             let response = TransferResponse::Payloads(vec![Some(payload); keys.len()]);
-            let quota = &mut quotas[usize::from(peer)];
-            let cost = compute_cost(borsh::object_length(&response).unwrap(), bytes_per_s);
-            responses.push((quota.get_drained_at(), peer, id, response));
-            quota.charge_full_cost(now, cost);
+            assert_eq!(peer, OWNER);
+            owner.serve_response(id, &response);
         }
-        for (_, peer, id, response) in responses.extract_if(.., |(due_at, ..)| *due_at <= now) {
+        for (id, response) in owner.take_responses() {
             if let Some((FetchTag::Payloads(fetch_id, indexes), is_late)) =
-                take_request(&mut context, peer, id, &response)
+                take_request(&mut context, OWNER, id, &response)
             {
                 let tag = (fetch_id, indexes);
-                history.fetcher.handle_response(&mut context, peer, tag, is_late, response);
+                history.fetcher.handle_response(&mut context, OWNER, tag, is_late, response);
             }
         }
         for fetch in history.fetcher.advance_fetches(&mut context) {
@@ -102,11 +140,10 @@ fn reader_without_payments_gets_only_the_background_rate() {
     assert!(expected.contains(&block_count), "fetched {block_count} of {BLOCK_COUNT} blocks");
 }
 
-/// Two readers share the guaranteed rate of each saturated peer.
+/// Two readers share the guaranteed rate of the saturated owner.
 #[test]
-#[should_panic(expected = "the feed falls behind")] // journal/bugs/b601-feeds-fall-behind.md
 fn reader_keeps_up_with_credits_above_the_rate_of_a_saturated_owner() {
-    let bytes_per_s = crate::ReplicaConfig::default().min_served_bytes_per_s / 2;
+    let bytes_per_s = crate::ReplicaConfig::default().min_served_bytes_per_s;
     let block_count = count_fetched_blocks(PAYEE, bytes_per_s);
     assert!(block_count >= BLOCK_COUNT, "the feed falls behind: {block_count} of {BLOCK_COUNT}");
 }
