@@ -83,6 +83,8 @@ struct UncommittedBlock {
     entry_count: usize,
     previous_totals: Totals,
     undo_log: Vec<Undo>,
+    /// The rows of the keys that were valid before it, and that it has changed.
+    changed_key_rows: Vec<u32>,
     checkpoint: Option<Box<BalanceCheckpoint>>,
 }
 
@@ -242,11 +244,16 @@ impl Ledger {
             BalanceCheckpoint::new(height, &self.state).into()
         });
         self.state.report_alerts(&mut entries);
+        let changed_key_rows = self.state.undo_log.iter().filter_map(|undo| match undo {
+            Undo::Key(change) if change.previous_value?.role != Role::Revoked => Some(change.row),
+            _ => None,
+        });
         self.uncommitted_blocks.push_back(UncommittedBlock {
             height,
             ledger_time,
             entry_count: entries.len(),
             previous_totals,
+            changed_key_rows: changed_key_rows.collect(),
             undo_log: std::mem::take(&mut self.state.undo_log),
             checkpoint,
         });
@@ -394,6 +401,13 @@ impl Ledger {
             Ok(IdStatus::Executed { height }) => Admission::Executed { height },
             Err(refusal) => Admission::Refused(refusal),
         }
+    }
+
+    /// Returns whether a rollback could restore rights of `key`, such as by undoing its revocation.
+    pub fn has_uncommitted_key_change(&self, key: &PublicKey) -> bool {
+        self.state.keys.find_row(key).is_some_and(|(row, _)| {
+            self.uncommitted_blocks.iter().any(|block| block.changed_key_rows.contains(&row))
+        })
     }
 
     /// Returns the height at which `id` executed, if it was created at [`Self::get_horizon`] or later.

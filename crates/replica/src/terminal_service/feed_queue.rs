@@ -97,7 +97,11 @@ impl TerminalService {
                 None => Err(Refusal::UnknownTerminal),
             };
             if let Err(reason) = result {
-                context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
+                context.send_refusal(
+                    connection,
+                    digest,
+                    inputs.mask_stale_refusal(&terminal, reason),
+                );
             }
         }
     }

@@ -19,8 +19,8 @@ use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger, MAX_BACKDATING};
 use wulan_mempool::{AdmissionState, Mempool};
 use wulan_types::{
-    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Operation, Query,
-    Refusal, Request, RequestId, SECOND,
+    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Operation, PublicKey,
+    Query, Refusal, Request, RequestId, SECOND,
 };
 
 use self::execution_index::ExecutionIndex;
@@ -142,13 +142,19 @@ impl ServiceInputs<'_> {
         (self.service_level == ServiceLevel::Current).then_some(()).ok_or(Refusal::NotReady)
     }
 
-    /// Returns `NotReady` in place of a `reason` that may only be due to a stale state.
-    fn mask_stale_refusal(&self, reason: Refusal) -> Refusal {
+    /// Returns `NotReady` in place of a `reason` that may only be due to a stale state, or to a
+    /// change of the key `terminal` that may be undone.
+    fn mask_stale_refusal(&self, terminal: &PublicKey, reason: Refusal) -> Refusal {
         use Refusal::{NotAuthorized, OutdatedKeys, PeriodOpen, UnknownAccount, UnknownTerminal};
         let depends_on_state = matches!(
             reason,
             UnknownTerminal | UnknownAccount | NotAuthorized | PeriodOpen | OutdatedKeys
         );
+        if matches!(reason, UnknownTerminal | NotAuthorized)
+            && self.ledger.has_uncommitted_key_change(terminal)
+        {
+            return Refusal::NotReady;
+        }
         self.require_current_state().err().filter(|_| depends_on_state).unwrap_or(reason)
     }
 
@@ -196,9 +202,9 @@ impl TerminalService {
         connection: ConnectionId,
         request: Request,
     ) -> bool {
-        let digest = request.digest;
+        let (digest, terminal) = (request.digest, request.id.terminal);
         self.admit_request(context, mempool, inputs, connection, request).unwrap_or_else(|reason| {
-            context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
+            context.send_refusal(connection, digest, inputs.mask_stale_refusal(&terminal, reason));
             false
         })
     }

@@ -74,8 +74,9 @@ impl TerminalService {
         digest: Digest,
         query: Query,
     ) {
+        let terminal = query.terminal;
         if let Err(reason) = self.admit_query(context, inputs, connection, digest, query) {
-            context.send_refusal(connection, digest, inputs.mask_stale_refusal(reason));
+            context.send_refusal(connection, digest, inputs.mask_stale_refusal(&terminal, reason));
         }
     }
 
@@ -147,7 +148,7 @@ impl TerminalService {
             context.send_refusal(
                 admitted.connection,
                 admitted.digest,
-                inputs.mask_stale_refusal(reason),
+                inputs.mask_stale_refusal(&admitted.query.terminal, reason),
             );
         }
     }

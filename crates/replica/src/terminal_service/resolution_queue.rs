@@ -188,7 +188,8 @@ impl TerminalService {
                 compute_weight(&reservations);
             // The key may have been revoked or restricted during the wait.
             let Some(access) = inputs.ledger.get_access(&terminal) else {
-                context.send_refusal(connection, digest, Refusal::UnknownTerminal);
+                let reason = inputs.mask_stale_refusal(&terminal, Refusal::UnknownTerminal);
+                context.send_refusal(connection, digest, reason);
                 continue;
             };
             let answer = QueryAnswer::Resolutions(self.collect_resolutions(&reservations, access));

@@ -1,4 +1,4 @@
-//! Statuses that follow from blocks which may be undone.
+//! Statuses and refusals that follow from blocks which may be undone.
 
 use super::*;
 
@@ -64,5 +64,51 @@ fn status_waits_for_the_commit_of_the_blocks_that_it_follows_from() {
             }
             _ => panic!("the query has neither its read nor a refusal"),
         }
+    }
+}
+
+/// Returns the refusals of a request and a query of the first terminal of bank 0, and of a request of
+/// an unknown key.
+fn list_refusals(fixture: &mut Fixture) -> Vec<Refusal> {
+    fixture.context.actions.clear();
+    fixture.submit_request(0, &fixture.sign_request((0, 0), SECOND, &[]));
+    fixture.submit_query(0, 0, SECOND);
+    fixture.submit_request(0, &fixture.sign_request((0, 1_000), SECOND, &[]));
+    let parse_action = |action| match action {
+        Action::Reply { message: ServerMessage::Refusal { reason, .. }, .. } => Some(reason),
+        _ => None,
+    };
+    fixture.context.actions.drain(..).filter_map(parse_action).collect()
+}
+
+#[test]
+fn key_is_unknown_only_once_its_revocation_is_committed() {
+    use Refusal::{NotReady, UnknownTerminal};
+    for is_committed in [false, true] {
+        let mut fixture = Fixture::new();
+        let Fixture { cluster, executor, .. } = &mut fixture;
+        let terminal = cluster.create_signer("terminal", 0, 0).get_public_key();
+        let operation =
+            Operation::Bank(wulan_types::BankAction::RevokeTerminal { terminal }.into());
+        let (admin, cluster_id) =
+            (cluster.create_signer("admin", 0, 0), cluster.committee.cluster_id);
+        let request = Request::sign(&*admin, &cluster_id, SECOND, operation, &[]).unwrap();
+        let batches = (0..).zip(executor.get_tentative_tips()).map(|(lane, parent)| {
+            let requests = Vec::from_iter((lane == 0).then(|| request.clone()));
+            Batch::sign(&cluster.create_keyring(lane), parent, SECOND, Vec::new(), requests).into()
+        });
+        executor
+            .execute_tentatively(&cluster.committee, Default::default(), batches.collect())
+            .unwrap();
+        assert_eq!(list_refusals(&mut fixture), [NotReady, NotReady, UnknownTerminal]);
+
+        let Fixture { cluster, executor, .. } = &mut fixture;
+        if is_committed {
+            executor.commit_block(&cluster.committee, &cluster.genesis.parameters).unwrap();
+        } else {
+            executor.retain_speculation(&Cut { tips: vec![Tip::default()], ..Cut::default() });
+        }
+        let refusal_count = if is_committed { 3 } else { 1 };
+        assert_eq!(list_refusals(&mut fixture), vec![UnknownTerminal; refusal_count]);
     }
 }
