@@ -201,9 +201,6 @@ stored plans. It compared the deleted names with their authors' reasons, and rea
 | `a_hole_in_a_segment_…` needs the scrub or a read | A hole changes neither a file's name nor its length, so only reading finds it. In a small history the scrub [comes soon](bugs/b191-deleted-archive-files.md) |
 | `test_feed_uses_another_archive_…` allows 240 s instead of 60 s, and has four archives | No test may assert on the machine's speed, and pruning needs a quorum of archives |
 | `rejoined_member_is_overdue_…` is gone | So is its subject, the replicated flag of custody. The simulator's `check_rebuilds` requires every block and share up to the loss before such a member reports itself as healthy |
-| `owners_that_crash_during_a_send_…` repeats a `leaderless` run that had one view change in each of two overlapping epochs | Each epoch is its own instance. [K16](bugs/k16-wrong-majority-clocks.md)'s fix moved the crash into a handover, where the earlier bound is false. The bound on the gap covers both runs |
-| `recovery_time_does_not_depend_…` needs a view request for one of three start times | Survivors request none if no certified batch waits. They must then still repeat their status, and the bounds on the recovery hold for all three |
-| `test_a_timeout_is_not_taken_for_unpaid` runs only `fixed:zyzzyva`, and pauses again after an attempt that gets no statuses | Since [B922](bugs/b922-speculative-statuses.md), a speculative block prevents any status, and the test cannot choose the instant of its pause. Every assertion remains |
 | The property test of files has no results of releases before 0.5.0 | `migration` reads those only through a real cluster's client, which the test's model ledger is not. `test_old_payment_files.py` covers them on real processes |
 
 Four earlier rows are resolved. Each run of `overloaded_executors_…` must reach 90% again; its limit had been lowered after it failed with 2,494 a second, although 32 seeds showed no regression.
@@ -322,3 +319,26 @@ A model that had written none of these tests listed them at 50cf523a, and other 
 | A detached client had 500 ms to read its notice | The test waits until the client has closed its socket |
 | `net_positions_include_…` asserted nothing after a slow call | It repeats the call until one is fast, and fails otherwise |
 | `test_restore_reports_each_gap_…` failed with 11 missing requests instead of 10, when one was in two batches | It allows one more for each such request, and is exact without any |
+
+## Tests that the fixes of K16 and B922 had weakened
+
+A model that had written none of those changes restored them.
+
+| Test | Gap | Now |
+|---|---|---|
+| `owners_that_crash_during_a_send_…` | A `leaderless` run with two view changes was repeated at another time | Nothing is repeated. Six crashes across an epoch may each cost one view change. Only if the owners have signed round headers of two epochs during the send may each of those have one, and most crashes must be outside such a handover. The original crash was outside one by chance. |
+| `recovery_time_does_not_depend_…` | One of three start times had to cause a view request | Each start time also runs with a certified batch that waits, and must then request views to the end. The original run had such a batch by chance. |
+| `test_a_timeout_is_not_taken_for_unpaid` | It ran only `fixed:zyzzyva`, and could repeat its pause | It runs the default policy again, and `fixed:pbft` without any repeat. A speculative protocol still needs the repeat, since [B922](bugs/b922-speculative-statuses.md) forbids a status from an uncommitted block. |
+
+K16's fix had also shifted the six plans without coverage marks. All six pass, and each was run with its fix removed:
+
+| Plan | Still fails without its fix | Now |
+|---|---|---|
+| Seed 921840 | Yes, by a stop at a page of the snapshot | |
+| Seed 970017 | Yes, by a replica that stays unready | |
+| Seed 6100114 | Yes | It requires a mark |
+| Seed 5202695 | No | Another seed of its faults does, and requires a mark |
+| `crash-between-renames-of-a-pair` | No | Another seed and instant of the crash does, and requires a mark |
+| Seed 5206361, which corrected only a check | No | None of 70 other seeds needed that correction. One found [B2500](bugs/b2500-first-attestation-hides-a-gap.md). |
+
+The earlier forms still run.

@@ -11,4 +11,4 @@ Reads of segments for terminals and peers still fail at once, since another memb
 
 **Cost.** A lasting shortage now stalls the replica instead of ending it. In the simulator that wait takes no time.
 
-**Tests.** `running_storage_outlasts_a_lack_of_descriptors`, and the plans `open-errors-at-all-members`, `open-errors-at-a-page-of-references-921840` and `open-error-marks-fragment-as-damaged-5202695`.
+**Tests.** `running_storage_outlasts_a_lack_of_descriptors`, and the plans `open-errors-at-all-members`, `open-errors-at-a-page-of-references-921840` and `open-error-marks-fragment-as-damaged`.

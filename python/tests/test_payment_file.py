@@ -119,17 +119,18 @@ def test_a_rerun_after_a_signal_pays_each_row_once(network, path, number, stop_s
 
 
 @pytest.fixture
-def speculative_network(tmp_path):
+def policy_network(tmp_path, policy):
     directory = tmp_path / "cluster"
-    create_cluster(directory, policy="fixed:zyzzyva", **GENESIS_PARAMETERS)
+    create_cluster(directory, policy=policy, **GENESIS_PARAMETERS)
     with run_cluster(directory) as cluster:
         yield cluster
     shutil.rmtree(directory)
 
 
+@pytest.mark.parametrize("policy", ["learned", "fixed:zyzzyva", "fixed:pbft"])
 @pytest.mark.parametrize(("number", "pause_s"), [(6, 0), (7, VALIDITY_S + 1)])
-def test_a_timeout_is_not_taken_for_unpaid(speculative_network, path, number, pause_s):
-    network = speculative_network
+def test_a_timeout_is_not_taken_for_unpaid(policy_network, path, policy, number, pause_s):
+    network = policy_network
     rows = "".join(f"0-{number},1-{number},1,T{number}-{index}\n" for index in range(600))
     write_list(path, f"timeout-{number}", REFERENCE_HEADER + rows)
     # A first run declares the list, and the ledger records none of its rejections.
@@ -146,7 +147,7 @@ def test_a_timeout_is_not_taken_for_unpaid(speculative_network, path, number, pa
         with network.pause_replicas(2, 3):
             result = pay_file(network, path, 5, "--timeout", "1")
             # Replicas 0 and 1 answer no status if the pause has left them a speculative block.
-            if "rows" not in result:
+            if "rows" not in result and policy != "fixed:pbft":
                 assert result["status"] == "unknown"
                 return False
             assert (result["rows"]["unknown"], result["rows"]["not_sent"]) == (512, 88)

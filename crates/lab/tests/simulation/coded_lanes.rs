@@ -43,21 +43,28 @@ impl ProgressLog {
     }
 }
 
-/// Crashes the owners during a send to `receiver_count` members. Returns the views that follow.
+/// Crashes the owners during a send to `receiver_count` members. Returns the views that follow,
+/// and the epochs in which the owners have signed round headers during that send.
 fn list_views_after_crash(
     protocol: ProtocolKind,
     receiver_count: u16,
     crash_at: Micros,
-) -> Vec<(Epoch, View)> {
+) -> (Vec<(Epoch, View)>, BTreeSet<Epoch>) {
     let mut plan = create_coded_plan(protocol, 3 * SECOND);
     let phase = &mut plan.scenario.phases[0];
     (phase.rate, phase.rtt_ms) = (Rate::Constant(500.0), 50.0);
     add_disruption(&mut plan, crash_at..NEVER, create_fault(FaultKind::Crash, &OWNERS));
-    let (mut log, mut lost_count) = (ProgressLog::default(), 0);
+    let (mut log, mut lost_count, mut round_epochs) = (ProgressLog::default(), 0, BTreeSet::new());
     run_scripted(&plan, |transit| {
-        let is_lost = OWNERS.contains(&transit.from)
+        let is_in_send =
+            OWNERS.contains(&transit.from) && transit.time > crash_at - 30 * MILLISECOND;
+        if let PeerMessage::Consensus { epoch, message: Message::Round(_) } = transit.message
+            && is_in_send
+        {
+            round_epochs.insert(epoch);
+        }
+        let is_lost = is_in_send
             && transit.to >= receiver_count
-            && transit.time > crash_at - 30 * MILLISECOND
             && matches!(&transit.message, PeerMessage::Batch(batch) if batch.is_coded());
         transit.drop_if(is_lost);
         lost_count += usize::from(is_lost);
@@ -66,25 +73,31 @@ fn list_views_after_crash(
         }
     });
     let ProgressLog { views, longest_gap, .. } = log;
-    println!("{protocol}, {receiver_count} receivers: {views:?}, gap of {longest_gap} µs");
+    println!(
+        "{protocol}, {receiver_count} receivers: {views:?} in {round_epochs:?}, gap of {longest_gap} µs"
+    );
     let max_gap_ms = if receiver_count < 3 { 550 } else { 250 };
     assert!(lost_count > 0 && longest_gap < max_gap_ms * MILLISECOND);
-    Vec::from_iter(views)
+    (Vec::from_iter(views), round_epochs)
 }
 
 #[test]
 fn owners_that_crash_during_a_send_cost_at_most_one_view_change() {
     const CRASH_AT: Micros = 1_250 * MILLISECOND;
     for protocol in ProtocolKind::ALL {
-        assert_eq!(list_views_after_crash(protocol, 3, CRASH_AT), []);
-        let mut views = list_views_after_crash(protocol, 2, CRASH_AT);
-        // During a handover, two leaderless epochs run at once, and each has its own view change.
-        if let (ProtocolKind::Leaderless, &[(first, 1), (second, 1)]) = (protocol, &views[..])
-            && second == first + 1
-        {
-            views = list_views_after_crash(protocol, 2, CRASH_AT + SECOND / 4);
+        assert_eq!(list_views_after_crash(protocol, 3, CRASH_AT).0, []);
+        // These times cover an epoch. During a handover, two leaderless ones run at once.
+        let time_count = if protocol == ProtocolKind::Leaderless { 6 } else { 1 };
+        let runs = (0..time_count)
+            .map(|index| list_views_after_crash(protocol, 2, CRASH_AT + index * SECOND / 10));
+        let (handovers, others): (Vec<_>, Vec<_>) = runs.partition(|(_, epochs)| epochs.len() > 1);
+        assert!(others.len() > handovers.len(), "{protocol}: {handovers:?}");
+        assert!(others.iter().all(|(views, _)| views.len() <= 1), "{protocol}: {others:?}");
+        for (views, epochs) in handovers {
+            let is_permitted =
+                |&(epoch, view): &(Epoch, View)| view == 1 && epochs.contains(&epoch);
+            assert!(epochs.len() == 2 && views.iter().all(is_permitted), "{views:?} in {epochs:?}");
         }
-        assert!(views.len() <= 1);
     }
 }
 

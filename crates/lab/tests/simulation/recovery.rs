@@ -24,13 +24,17 @@ fn saved_requests_survive_repeated_power_loss_of_all_replicas() {
     }
 }
 
-/// In the second run, requests keep the survivors from becoming idle, which would stop their timers.
-/// Checks an outage from `start` on, and returns whether the two survivors requested a view in it.
-/// They request none if no certified batch awaits a block, and then only repeat their status.
-fn check_long_outage(policy: Policy, start: Micros) -> bool {
+/// Checks an outage from `start` on, for `backlog_us` before which no consensus message arrives.
+/// The survivors request a view while a certified batch awaits a block, and else repeat their status.
+/// In the second run, requests keep them from becoming idle, which would stop their timers.
+fn check_long_outage(policy: Policy, start: Micros, backlog_us: Micros) {
     const END: Micros = 120 * SECOND;
     let mut plan = create_plan(4, policy, END);
     add_disruption(&mut plan, start..END, create_fault(FaultKind::Crash, &[0, 1]));
+    if backlog_us > 0 {
+        let partition = create_partition(&EVERYONE, &EVERYONE, Traffic::Consensus);
+        add_disruption(&mut plan, start - backlog_us..start, partition);
+    }
     plan.scenario.phases[0].rate = Rate::Constant(0.0);
     assert!(run_checked(&plan).recovery_time < 2 * SECOND);
 
@@ -55,19 +59,19 @@ fn check_long_outage(policy: Policy, start: Micros) -> bool {
     });
     assert!(outcome.summary.check.passed, "{:?}", outcome.summary.check.violations);
     assert!(
-        requested_at.unwrap_or(status_at) > END - 10 * SECOND,
+        requested_at.unwrap_or(if backlog_us > 0 { 0 } else { status_at }) > END - 10 * SECOND,
         "{policy} last requested a view at {requested_at:?}"
     );
     assert!(resumed_at.unwrap() < END + 2 * SECOND, "{policy} resumed at {resumed_at:?}");
-    requested_at.is_some()
 }
 
 #[test]
 fn recovery_time_does_not_depend_on_the_length_of_an_outage() {
     for policy in [ProtocolKind::Pbft, ProtocolKind::HotStuff2].map(Policy::Fixed) {
-        let has_requests = [0, 40, 80]
-            .map(|offset_ms| check_long_outage(policy, SECOND + offset_ms * SECOND / 1_000));
-        assert!(has_requests.contains(&true), "{policy} requested no view");
+        for start in [0, 40, 80].map(|offset_ms| SECOND + offset_ms * MILLISECOND) {
+            check_long_outage(policy, start, 0);
+            check_long_outage(policy, start, 150 * MILLISECOND);
+        }
     }
 }
 

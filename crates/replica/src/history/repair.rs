@@ -23,6 +23,8 @@ pub(crate) struct Repair {
     gaps: Gaps,
     /// The pruned blocks that the own archive has to store, and has not verified.
     archive_gaps: RangeInclusiveSet<Height>,
+    /// Whether the member had attested when `archive_gaps` was computed.
+    has_archive: bool,
     /// Whether the member has attested before, and its archive is down.
     is_archive_down: bool,
     /// False until the first survey since the start, or since a snapshot has skipped blocks.
@@ -52,13 +54,23 @@ impl Repair {
     /// An archive that is down or has not started lists no heights. It may have been on a lost
     /// disk, so it counts as empty.
     pub(super) fn update_archive_gaps(&mut self, context: &Context, state: &HistoryState) {
-        self.is_archive_down =
-            state.has_archive(context.keyring.own_id) && context.environment.is_archive_down;
+        self.has_archive = state.has_archive(context.keyring.own_id);
+        self.is_archive_down = self.has_archive && context.environment.is_archive_down;
         self.archive_gaps = state.list_archive_only_heights(context.keyring.own_id);
         let pruned_heights = 0..=self.gaps.watermark.saturating_sub(1);
         self.archive_gaps.extend(state.list_optional_heights().gaps(&pruned_heights));
         for run in context.environment.archived_heights.iter().filter(|run| !run.is_empty()) {
             self.archive_gaps.remove(run.clone());
+        }
+    }
+
+    /// The member's first attestation makes every pruned block due, so the gaps cannot wait for a poll.
+    pub fn detect_first_attestation(&mut self, context: &Context, state: &HistoryState) {
+        if self.has_archive != state.has_archive(context.keyring.own_id) {
+            let lacked_history = self.lacks_history();
+            self.update_archive_gaps(context, state);
+            let is_gap_new = !lacked_history && self.lacks_history();
+            wulan_types::mark_coverage("first_attestation_reveals_a_gap", is_gap_new);
         }
     }
 

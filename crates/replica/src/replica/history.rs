@@ -18,7 +18,8 @@ impl Replica {
     pub(super) fn advance_history(&mut self) {
         let certified_height = self.certifier.certified_height;
         if !self.history.is_poll_due(self.context.now) {
-            return;
+            let state = &self.executor.state.history;
+            return self.history.repair.detect_first_attestation(&self.context, state);
         }
         if !matches!(self.get_replica_state(), ReplicaState::Voting | ReplicaState::Observing) {
             self.history.repair.require_survey(self.executor.state.height);

@@ -122,6 +122,7 @@ fn resolve_staged_file(layout: &Layout, staged_path: &Path) -> io::Result<()> {
     let [blocks_path, share_path] =
         SegmentFile::REQUIRED.map(|file| staged_path.with_extension(file.get_extension()));
     if file_system.has_entry(&share_path)? && !file_system.has_entry(&blocks_path)? {
+        wulan_types::mark_coverage("staged_file_completes_its_pair", true);
         return file_system.rename_file(staged_path, &blocks_path);
     }
     file_system.remove_file(staged_path)

@@ -243,7 +243,13 @@ impl HistoryCheck {
             // A replica cannot know of a first attestation that only the others have executed.
             let knows_attestation =
                 member.had_attested || status.members[index].archived_height > 0;
-            let archive_gap = self.find_archive_gap(machine).filter(|_| knows_attestation);
+            let archive_gap = self.find_archive_gap(machine);
+            wulan_types::mark_coverage(
+                "first_attestation_follows_disk_loss",
+                !knows_attestation
+                    && archive_gap.is_some_and(|height| height <= lost_archived_height),
+            );
+            let archive_gap = archive_gap.filter(|_| knows_attestation);
             require!(
                 archive_gap.is_none_or(|height| height > lost_archived_height),
                 "false margin: replica {index} reports itself as healthy, but its archive lacks block {archive_gap:?}"

@@ -202,7 +202,12 @@ impl DiskModel {
         reports_loss: bool,
     ) {
         // The next recovery must continue that rejoin too.
-        if self.repeats_rejoin(reports_loss) && find_rejoin_state(&replayed).is_none() {
+        let state = find_rejoin_state(&replayed);
+        if self.repeats_rejoin(reports_loss)
+            && state != Some(&REJOIN_START)
+            && !self.has_unsynced_record(|record| Some(record) == state)
+        {
+            wulan_types::mark_coverage("marker_alone_stores_rejoin", true);
             replayed.push(REJOIN_START);
         }
         let Self { shares, stored_heights, complete_heights, .. } = std::mem::take(self);
@@ -339,4 +344,16 @@ fn log_that_advances_without_its_rejoin_fails_the_check() {
     assert!(rejoining.check_recovery(None, std::slice::from_ref(&vote), true).is_ok());
     assert!(advanced.check_recovery(None, &[vote.clone(), vote.clone()], true).is_err());
     assert!(advanced.check_recovery(None, &[vote.clone(), REJOIN_START, vote], true).is_ok());
+}
+
+#[test]
+fn rejoin_that_only_the_marker_stores_is_expected_also_after_an_earlier_rejoin() {
+    let old_log = vec![Record::RejoinState { is_rejoining: false }];
+    let mut model = DiskModel::default();
+    model.apply_recovery(None, old_log.clone(), true);
+    model.append_record(REJOIN_START, &mut CertifiedBlocks::new()).unwrap();
+    model.sync_records(1);
+    assert!(model.check_recovery(None, &old_log, true).is_ok());
+    model.apply_recovery(None, old_log.clone(), true);
+    assert!(model.check_recovery(None, &old_log, false).is_err());
 }
