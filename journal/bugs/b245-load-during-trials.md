@@ -67,3 +67,12 @@ Members whose load slows every protocol, and is higher in trials, can have the b
 
 **Limits.** A trial that is slow at an equal load still clears a protocol. That needs members who can slow the other protocol at will, as one can if the consortium allows only `cheapbft` and `sbft`.
 A robust protocol is charged with nothing while the links are over 40% busy, since the batches may then cause its error.
+
+A model that had not written this code tried to remove each limit. Each change made that limit's test pass, and was not kept:
+
+| Expected failure | Change | Tests that then failed |
+|---|---|---|
+| `slow_robust_protocol_ends_although_the_links_are_half_busy` | Charge a robust protocol at any load of the links | An overload while ten members catch up was charged to the running protocol. A higher threshold would only move the limit. |
+| `slow_protocol_ends_although_its_first_trial_was_as_slow_at_an_equal_load` | The common error decays by a 16th in each sample instead of a 2,048th | Six, among them that of futile trials, with 156 epochs, and that of switches under sabotage |
+
+Until the next trial, the second case has the reports of a slowdown that all protocols share. So finding it within k epochs takes a trial every k epochs of every such slowdown.

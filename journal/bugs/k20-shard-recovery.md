@@ -26,3 +26,9 @@ We tried that, by making `needs_available_cuts` always true, and did not keep it
 
 It would also leave `leaderless`, which has no leader to wait, and make the learner's model wrong by one delay. No promise excludes a view change, and none
 excludes that delay, so this is a trade and no proof. The first test is expected to fail.
+
+A model that had not written this code tried a cheaper wait, for f + 1 acks instead of a quorum's. That test then passes too. But it takes the same message delay, and f colluders and the leader are f + 1 acks, so it was not kept.
+
+**Why every fix costs each request.** The leader's inputs are equal whether or not an owner has served the voters, until their acks arrive. So it waits for those, or it proposes what a quorum may lack.
+In the second case someone must supply the shards, or the proposal must be withdrawn. Only a leader with every lane's full batches could supply them, which is the traffic that coding exists to avoid.
+A withdrawal needs a quorum's promise not to vote for the proposal when the shards arrive late, and that is a view change.

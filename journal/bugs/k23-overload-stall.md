@@ -59,3 +59,16 @@ In four seeds, with each simulated request standing for 20, the longest time wit
 
 **Tests.** `exhausted_core_thread_limits_the_blocks_of_a_tenfold_load`. `sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in every seed at a weight of 50, and is still expected to fail.
 There the least windows, which the simulator does not scale, alone hold 1.4 s of work. At any weight, what the lanes admit before the first slow iteration still makes one block of 1 to 2 s.
+
+## The first block (tried, not fixed)
+
+A model that had not written this code measured the longest gap in that test's four seeds, after [B1553](b1553-large-requests-take-other-shares.md)'s smaller initial window:
+
+| Variant | Gaps in seconds |
+|---|---|
+| The product | 2.5, 1.9, 3.9, 2.1 |
+| Least windows scaled by the weight, which is nearer to real hosts | 1.2, 1.2, 1.3, 3.1 |
+| A window grows by at most twice the rate of execution, instead of the rate of certification | 1.8, 1.9, 1.8, 2.0 |
+| Both | 1.0, 1.2, 1.8, 1.6 |
+
+The bound by execution was not kept. A twofold overload then saved 2,494 to 2,740 of 2,800 requests a second, which fails `overloaded_executors_keep_their_throughput_and_recover`.

@@ -70,6 +70,9 @@ No test of churn changed.
 **What stays.** A leader that slows f + 1 to 15 of 31 banks stays for up to 128 epochs once those have used up their back-offs, since f liars and a few slow links report the same.
 `leader_that_slows_a_minority_again_is_replaced_soon` is expected to fail. A slowdown that has lasted for about 100 epochs under other leaders, or saturated links or CPUs, also hides a slow leader.
 
+A model that had not written this code removed the back-off of the slowed members. That test then passed, but ten liars and one slow link moved a correct leader 53 times in 500 epochs, against a limit of 8.
+The reports are the same in both cases, if the slow link recovers with each move. A budget of f moves without a back-off would pass both tests, but the liars can spend it first, so it was not built.
+
 A leader that is late for at most f members stays for good. Their reports are those of f liars, who must not be able to move a leader at will.
 
 ## False delays hold a terminal for 24 s (open)

@@ -214,3 +214,17 @@ fn assert_no_thrashing(allowed_protocols: &[ProtocolKind]) {
         assert!(switch_count <= 50, "switch_count is {switch_count} with period {period}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the slow protocol stays")] // journal/bugs/b245-load-during-trials.md
+fn slow_robust_protocol_ends_although_the_links_are_half_busy() {
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], |_, _| 66_000, 30);
+}
+
+/// Every protocol is slow for 12 epochs, and then only the first. The load hardly changes.
+#[test]
+#[should_panic(expected = "the slow protocol stays")] // journal/bugs/b245-load-during-trials.md
+fn slow_protocol_ends_although_its_first_trial_was_as_slow_at_an_equal_load() {
+    let get_load: LoadStrategy = |epoch, _| SLOWING_RATE + u64::from(epoch >= 12);
+    assert_slow_protocol_ends(&[Zyzzyva, Pbft], get_load, 30);
+}
