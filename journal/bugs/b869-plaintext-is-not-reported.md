@@ -12,7 +12,7 @@
   `admin submit` returns only once every member states the requirement, or that time and 10 s for the clocks have passed.
 - Every replica examines the batches of each block, and raises the warning `plaintext_ordered` or `regulator_omitted`, which also enters the log and the timeline. That parses each fully stored request once more.
 
-A bound of 3 s, after which a replica is stale, would refuse a plaintext cluster's payments in every short stall.
+A bound of 3 s, after which a replica is stale, would refuse a plaintext cluster's payments in every short stall. A ledger time of 0 is exempt: only an edited genesis gives a new cluster without encryption, and with that case a stored plan missed its mark.
 
 **What cannot be fixed.** With a faulty replica, the payment still settles.
 
@@ -26,4 +26,4 @@ The audit does not count such payments.
 **Cost.** Before encryption is required, a replica that has been stale for 30 s refuses remittances as `not_ready`. Under load, a new regulator raises the warning for the payments that were in flight, which it cannot read.
 
 **Test.** `stale_state_admits_no_plaintext_that_is_newer_by_a_validity`, `plaintext_is_reported_for_a_day_once_encryption_is_required`, `an_envelope_without_an_accepted_key_of_the_regulator_is_reported`, and on real processes
-`test_a_replica_that_was_cut_off_orders_no_plaintext`, which showed the settlement before. `an_ordered_plaintext_payment_does_not_settle` is expected to fail.
+`test_a_replica_that_was_cut_off_orders_no_plaintext`. The first and the last two were seen to fail without their part of the fix. `an_ordered_plaintext_payment_does_not_settle` is expected to fail.

@@ -25,4 +25,5 @@ One whose blocks too few members have [can never be confirmed](b1086-one-archive
 
 **Test.** `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation`, `a_statement_that_a_retired_key_could_have_forged_needs_a_confirmation`, `test_python_needs_a_block_proof_for_a_receipt_of_retired_keys`,
 `no_read_by_position_returns_a_forged_receipt`, `a_stored_request_gets_no_unconfirmed_receipt`, `a_closed_day_of_retired_keys_needs_a_confirmation`, `test_python_refuses_a_statement_of_retired_keys`, and the three `retired_keys_forge_no_…` tests of the client.
+All ten fail if every valid signature counts as current.
 `retired_keys_forge_no_original_from_before_their_change` is expected to fail.

@@ -2,14 +2,15 @@
 
 import datetime
 import hashlib
-import http.client
 import json
+import os
 import re
+import subprocess
 
 import pytest
 from hub import Hub
 from iso_messages import ACCOUNT_MAP, format_pacs_004, format_pacs_008
-from local_cluster import TEST_TIMEOUT_S, create_cluster, run_cluster, wait_until
+from local_cluster import create_cluster, run_cluster, wait_until
 from payment_lists import TODAY, pay_file, read_results, write_list
 from test_encryption import pay_text, read_rows
 from test_http_api import Api
@@ -268,20 +269,30 @@ def test_the_regulator_reads_while_a_quorum_names_it(network, tmp_path):
     assert [row.remittance for row in rows] == [None, b"during", None]
 
 
+def read_status(home):
+    command = [os.environ["WULAN_BINARY"], "status", "--json", "--home", home]
+    return json.loads(subprocess.check_output(command))
+
+
 def test_a_replica_that_was_cut_off_orders_no_plaintext(tmp_path, monkeypatch):
-    """Replica 0 gets the request before it has executed the publications or the requirement."""
+    """Replica 0 gets the request without having executed the publications or the requirement."""
     create_cluster(tmp_path / "cluster", is_encrypted=False)
+    homes = sorted((tmp_path / "cluster").glob("bank-?"))
+    for path in (home / "config.toml" for home in homes):
+        path.write_text('link_conditions_file = "links.json"\n' + path.read_text())
     with run_cluster(tmp_path / "cluster") as network:
         api = Api(network)
+        network.read_credit("0-1")
+        wait_until(lambda: read_status(homes[0])["ledger_time"])
         monkeypatch.setenv("WULAN_REPLICA", "1")
-        with network.pause_replicas(0):
-            for bank in range(4):
-                admin_path = network.directory / f"bank-{bank}/admin.key"
-                network.run_command("admin", "publish-keys", key_path=admin_path)
-            network.submit_proposal(tmp_path, "require-encryption")
-            body = {"request": api.signer.sign_transfer("0-1", "1-1", 1, "A", "salary")}
-            connection = http.client.HTTPConnection(api.address, timeout=TEST_TIMEOUT_S)
-            connection.request("POST", "/v1/requests?timeout_ms=10000", json.dumps(body))
-        with connection.getresponse() as response:
-            result = json.load(response)
-        assert result["code"] in ("not_ready", "malformed"), result
+        for own, home in enumerate(homes):
+            peers = [{"delay_us": 0, "loss_ppm": 10**6 * (0 in (own, peer))} for peer in range(4)]
+            (home / "links.new").write_text(json.dumps({"peers": peers}))
+            (home / "links.new").rename(home / "links.json")
+        wait_until(lambda: not read_status(homes[0])["is_ready"])
+        for bank in range(4):
+            replace_keys(network, bank, [])
+        network.submit_proposal(tmp_path, "require-encryption")
+        body = json.dumps({"request": api.signer.sign_transfer("0-1", "1-1", 1, "A", "salary")})
+        result = json.loads(api.send_call("POST", "/v1/requests?timeout_ms=10000", body)[1])
+        assert result.get("code") == "not_ready", result

@@ -140,8 +140,9 @@ impl Ledger {
             let has_details =
                 !request.get_remittance().is_empty() || operation.get_content_tag().is_some();
             let has_keys = || directory.banks.iter().any(|slot| slot.current.is_some());
-            let age_us = request.id.created_at.saturating_sub(self.get_ledger_time());
-            let is_old = age_us > self.parameters.validity_after_us;
+            // Only an upgraded ledger accepts plaintext, and that has a time.
+            let window = self.parameters.get_validity_window(self.get_ledger_time());
+            let is_old = self.get_ledger_time() > 0 && request.id.created_at > *window.end();
             return if is_stale && has_details && (is_old || has_keys()) {
                 Err(Refusal::NotReady)
             } else {

@@ -110,7 +110,6 @@ impl Fixture {
 #[test]
 fn stale_state_admits_no_plaintext_once_a_bank_has_keys() {
     let mut fixture = Fixture::new();
-    fixture.commit_requests(&[]);
     let check_remittance = |fixture: &Fixture, remittance: &[u8]| {
         let transfer = create_transfer((0, 0), (1, 0), 1);
         let request = fixture.sign_with_remittance(TERMINAL, transfer, remittance);
