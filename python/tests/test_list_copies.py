@@ -2,13 +2,17 @@
 
 import datetime
 import fcntl
+import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 from iso_messages import format_pacs_008
 from local_cluster import create_cluster, run_cluster
+from lying_replica import ANSWER_MESSAGE, STATUSES, STATUSES_ANSWER, LyingReplica
 from payment_lists import TODAY, list_results, pay_file, read_results, write_list
+
+import wulan
 
 GENESIS_PARAMETERS = {"currency": {"code": "EUR", "exponent": 2}}
 YESTERDAY = TODAY - datetime.timedelta(days=1)
@@ -103,3 +107,45 @@ def test_a_bank_without_a_replica_pays_a_list_after_encryption_is_required(tmp_p
         write_list(path, "wages", "from,to,amount\n4-1,1-1,5\n")
         pay_file(network, path, 0, key_path=home / "admin.key")
         assert network.read_credit("1-1") == 5
+
+
+class DenyingReplica(LyingReplica):
+    """It calls every reference unused."""
+
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.generator.random = lambda: 0
+
+    def create_lie(self, kind):
+        if kind[0] != STATUSES:
+            return super().create_lie(kind)
+        [count] = struct.unpack_from("<I", kind, 1)
+        return ANSWER_MESSAGE, struct.pack("<BQI", STATUSES_ANSWER, 1 << 40, count) + bytes(count)
+
+
+def test_an_undeclared_payment_is_found_although_the_own_replica_denies_it(tmp_path, path):
+    directory = tmp_path / "cluster"
+    create_cluster(directory, is_encrypted=False)
+    cluster_id = wulan.read_cluster(directory / "genesis.json").id
+    liar = DenyingReplica(directory / "bank-0", bytes.fromhex(cluster_id), 0)
+    # So many accounts take one statement of the bank, and fewer one each.
+    rows = [f"0-{number},1-1,1,\n" for number in range(2, 20)]
+    with liar.serve_terminals(), run_cluster(directory) as network:
+        paths = [path, tmp_path / "long.csv"]
+        for own_path, other_rows in zip(paths, [["0-999999,1-1,1,\n"], rows], strict=True):
+            table = f"from,to,amount,remittance\n0-1,1-1,100,{own_path.stem}\n"
+            write_list(own_path, own_path.stem, table + "".join(other_rows))
+            row = pay_file(network, own_path, 0, "--dry-run")["payments"][0]
+            # Like release 0.4.0, it pays the plain reference without a declaration.
+            client = network.create_client()
+            request = client.sign_transfer(
+                "0-1", "1-1", 100, row["remittance"], reference=row["reference"], date=TODAY
+            )
+            assert client.submit_request(request).status == "settled"
+        for bank in range(4):
+            run_admin(network, bank, "publish-keys")
+        network.submit_proposal(tmp_path, "require-encryption")
+        for own_path, exit_code in zip(paths, [3, 0], strict=True):
+            assert pay_file(network, own_path, exit_code)["rows"]["settled_earlier"] == 1
+        assert network.read_credit("1-1") == 200 + len(rows)
+    assert liar.lie_counts[STATUSES]

@@ -19,11 +19,10 @@ pub use csv_input::{CsvOptions, read_csv, sheet};
 pub use list::{ListOptions, MessageTimes, Payment, PaymentList, Row};
 pub use output::{
     FileLock, OutputFiles, OutputPaths, WrittenFiles, archive_stale_outputs, check_new_list,
-    preview_plan,
 };
 pub use payment::{
-    Action, Answer, Claim, ClusterLedger, Code, Derivation, Ledger, OfferedRow, Plan, Progress,
-    Report, RowCounts, RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid,
+    Action, Answer, Claim, ClusterLedger, Code, DebitQuery, Derivation, Ledger, OfferedRow, Plan,
+    Progress, Report, RowCounts, RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid,
     pay_transaction, preview_statuses,
 };
 

@@ -13,14 +13,14 @@ use super::OutputPaths;
 use super::results::{DATE_COLUMN, INPUT_COLUMN, LIST_COLUMN, format_input_cell};
 use crate::csv_input::sheet::{Sheet, SheetRow, find_columns};
 use crate::csv_input::{DATE_NAME, REFERENCE_COLUMN, UNPAID_TITLE, parse_date};
-use crate::list::{CsvIdentity, PaymentList, normalize_text};
-use crate::spreadsheet::{encode_text_cell, escape_cell};
+use crate::list::{CsvIdentity, normalize_text};
+use crate::spreadsheet::encode_text_cell;
 
 /// Only the results of releases before 0.5.0 have it. They are state, which stays at its path.
 const OLD_STATE_COLUMN: &str = "wulan_request_id";
 
 /// Returns the letters and digits of `text`, which survive retyping and the escapes of a cell.
-pub(super) fn fold_text(text: &str) -> String {
+pub(crate) fn fold_text(text: &str) -> String {
     normalize_text(text).to_lowercase().replace(|symbol: char| !symbol.is_alphanumeric(), "")
 }
 
@@ -156,24 +156,6 @@ pub(super) fn visit_results(
             .with_context(|| format!("cannot check the earlier results {}", path.display()))?;
     }
     Ok(())
-}
-
-/// Returns whether one results file of release 0.5.0 has every reference of `list`.
-pub(super) fn has_old_results(paths: &OutputPaths, list: &PaymentList) -> Result<bool> {
-    let mut is_found = false;
-    visit_results(paths, |_, mut results| {
-        let (column, mut references) =
-            (results.find_result_column(REFERENCE_COLUMN), HashSet::new());
-        let mut has_row = results.find_result_column(INPUT_COLUMN).is_none();
-        while has_row {
-            references.insert(results.get_cell(column).to_owned());
-            has_row = results.read_next_row()?;
-        }
-        is_found |=
-            list.rows.iter().all(|row| references.contains(&*escape_cell(row.reference.as_str())));
-        Ok(())
-    })?;
-    Ok(is_found)
 }
 
 /// Returns the `wulan_reference` cells of the results of the list with the id and date of `identity`.

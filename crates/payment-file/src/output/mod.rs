@@ -19,17 +19,20 @@ use anyhow::{Context, Error, Result, anyhow, ensure};
 use tempfile::NamedTempFile;
 use wulan_types::{Digest, Rejection};
 
+pub(crate) use self::earlier_results::fold_text;
 use self::earlier_results::{
-    EarlierResults, find_unpaid_file, get_original_path, has_old_results, read_reported_references,
+    EarlierResults, find_unpaid_file, get_original_path, read_reported_references,
 };
 pub use self::file_lock::FileLock;
+pub(crate) use self::payment_keys::fold_references;
 use self::repeated_rows::{RunKind, check_repeated_rows};
 use self::replacement::{archive_file, find_numbered_path, replace_file};
 use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
 use crate::list::{CsvIdentity, Source};
 use crate::payment::{
-    EditedList, PaymentClaim, ReusedId, describe_equal_list, find_added_rows, record_refusal,
+    EditedList, PaymentClaim, PossibleCopy, ReusedId, describe_equal_list, find_added_rows,
+    is_date_repeated, record_refusal,
 };
 use crate::spreadsheet::escape_cell;
 use crate::{
@@ -125,23 +128,13 @@ pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Re
     let indexes = (0..plan.results.len()).filter(|&index| plan.results[index].needs_request());
     let (paths, indexes) = (OutputPaths::new(path)?, Vec::from_iter(indexes));
     check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)?;
-    // The ledger does not show the other list's id.
     let date = identity.declaration.date;
-    let is_accepted = repeated_lists.iter().any(|name| name.ends_with(&format!("@{date}")));
     match plan.payment_claim {
-        PaymentClaim::OtherList if !is_accepted => Err(describe_equal_list(date)),
+        PaymentClaim::OtherList if !is_date_repeated(repeated_lists, date) => {
+            Err(describe_equal_list(date))
+        }
         _ => Ok(()),
     }
-}
-
-/// Like [`Plan::read_statuses`], but results beside `path` can show that release 0.5.0 began `list`.
-pub async fn preview_plan(
-    ledger: &impl Ledger,
-    path: &Path,
-    list: PaymentList,
-) -> Result<Plan, RunError> {
-    let has_old_run = |list: &PaymentList| has_old_results(&OutputPaths::new(path)?, list);
-    Plan::read_or_return_list(ledger, list, has_old_run).await.map_err(|refusal| refusal.0)
 }
 
 /// The files that a run has written.
@@ -213,7 +206,7 @@ impl OutputFiles {
         Ok((files, read_message(ledger, input, account_map).await?))
     }
 
-    /// Like [`preview_plan`], but it records the refusal of a redated list in the ledger, and writes
+    /// Like [`Plan::preview_list`], but it records the refusal of a redated list in the ledger, and writes
     /// the rows that an edit has added. `repeated_lists` is as in [`check_new_list`].
     pub async fn read_plan(
         &self,
@@ -221,15 +214,15 @@ impl OutputFiles {
         list: PaymentList,
         repeated_lists: &[String],
     ) -> Result<Plan, RunError> {
-        let has_old_run = |list: &PaymentList| has_old_results(&self.paths, list);
-        let (mut error, list) = match Plan::read_or_return_list(ledger, list, has_old_run).await {
+        let (mut error, list) = match Plan::read_or_return_list(ledger, list, repeated_lists).await
+        {
             Ok(plan) => return Ok(plan),
             Err(refusal) => *refusal,
         };
         let (RunError::Other(cause), Source::Csv(identity)) = (&mut error, &list.source) else {
             return Err(error);
         };
-        if cause.is::<ReusedId>() {
+        if cause.is::<ReusedId>() || cause.is::<PossibleCopy>() {
             record_refusal(ledger, list.get_bank(), identity).await?;
         } else if let Some(edit) = cause.downcast_mut::<EditedList>() {
             // The edit has moved that file to a numbered name.

@@ -17,7 +17,7 @@ pub(super) type PaymentKey = (AccountId, AccountId, u64, String);
 
 /// Lists what a spreadsheet can keep of an own reference, or `None` if it could become any other.
 /// A generated reference of an offered file also gets `None`, because it tells no two payments apart.
-pub(super) fn fold_references(text: Option<&str>) -> Vec<Option<String>> {
+pub(crate) fn fold_references(text: Option<&str>) -> Vec<Option<String>> {
     let Some(text) = text else { return vec![None] };
     if text.is_empty() || !text.bytes().all(|byte| byte.is_ascii_digit()) {
         let is_stable = !may_be_reformatted(text) && !is_generated_reference(text);

@@ -1,12 +1,16 @@
 //! Has the ledger bind a CSV's list id and date to its rows, before any row is sent.
 
+use std::collections::{BTreeSet, HashMap};
+
 use anyhow::anyhow;
 use wulan_client::{ClientError, Secret};
 use wulan_types::{
-    BankId, Date, EntryPosition, ListDeclaration, Operation, PaymentStatus, Rejection,
+    BankId, Date, EntryPosition, ListDeclaration, Operation, PaymentStatus, Posting, Rejection,
     StatusSubject,
 };
 
+use super::debits::DebitQuery;
+use super::equal_lists::is_date_repeated;
 use super::{Answer, Ledger};
 use crate::RunError;
 use crate::list::{CsvIdentity, PaymentList, Row, Source, hide_reference};
@@ -97,6 +101,28 @@ async fn find_known_rows(
     Ok(read_derived_statuses(ledger, rows, secret).await?.iter().map(has_record).collect())
 }
 
+/// Returns the indexes of the rows that a release before 0.5.0 has paid without a declaration. Only the
+/// own replica may be asked about other plain references, and it may lie.
+async fn find_plain_debits(
+    ledger: &impl Ledger,
+    rows: &[Row],
+    date: Date,
+) -> Result<Vec<usize>, ClientError> {
+    let query = DebitQuery { is_before_encryption: true, ..DebitQuery::new(rows, date) };
+    let (mut row_indexes, mut paid_indexes) = (None, BTreeSet::<usize>::new());
+    let visit_debit = |debit: &Posting| {
+        let row_indexes = row_indexes.get_or_insert_with(|| {
+            HashMap::<_, _>::from_iter(rows.iter().map(|row| &row.reference).zip(0usize..))
+        });
+        paid_indexes.extend(debit.reference.as_ref().and_then(|own| row_indexes.get(own)));
+    };
+    ledger.visit_debits(&query, visit_debit).await?;
+    let subjects = Vec::from_iter(paid_indexes.iter().map(|&index| rows[index].create_subject()));
+    let statuses =
+        paid_indexes.into_iter().zip(ledger.read_statuses(subjects.into_iter(), 0).await?);
+    Ok(statuses.filter(|(_, status)| has_record(status)).map(|(index, _)| index).collect())
+}
+
 fn format_possible_references(row: &Row, secrets: &[Option<Secret>]) -> String {
     let format_reference = |secret: &Option<Secret>| match *secret {
         Some(secret) => hide_reference(&row.reference, secret).to_string(),
@@ -113,6 +139,7 @@ fn format_possible_references(row: &Row, secrets: &[Option<Secret>]) -> String {
 pub(super) async fn prepare_declaration(
     ledger: &impl Ledger,
     list: &mut PaymentList,
+    repeated_lists: &[String],
 ) -> Result<DeclarationState, RunError> {
     let (bank, Source::Csv(identity)) = (list.get_bank(), &list.source) else {
         return Ok(DeclarationState::Unneeded);
@@ -142,6 +169,17 @@ pub(super) async fn prepare_declaration(
     let mut known_rows = vec![Vec::new(); secrets.len()];
     for other in (0..secrets.len()).filter(|&other| other != index) {
         known_rows[other] = find_known_rows(ledger, &list.rows, secrets[other]).await?;
+    }
+    if state.is_none() && secrets.len() > 1 {
+        let (date, plain_rows) = (identity.declaration.date, &mut known_rows[secrets.len() - 1]);
+        plain_rows.resize(list.rows.len(), false);
+        match find_plain_debits(ledger, &list.rows, date).await {
+            Ok(indexes) => indexes.into_iter().for_each(|index| plain_rows[index] = true),
+            Err(_) if is_date_repeated(repeated_lists, date) => {}
+            Err(error) => Err(anyhow!(
+                "a release before 0.5.0 may have paid its rows, and the payments from before encryption cannot be read: {error}. Only if no such release has run this file, pass --repeat-list \"@{date}\""
+            ))?,
+        }
     }
     let earlier_index = known_rows.iter().position(|rows| rows.contains(&true));
     if earlier_index.is_some() {
@@ -173,12 +211,28 @@ pub(super) async fn submit_declaration(
     declaration: ListDeclaration,
     create_conflict_error: impl FnOnce() -> anyhow::Error,
 ) -> Result<EntryPosition, RunError> {
-    let operation = Operation::DeclareList(declaration.into());
-    match ledger.submit_request(ledger.sign_request(operation, String::new()).await?).await {
-        Answer::Settled { position, .. } => Ok(position),
+    match send_declaration(ledger, declaration).await? {
         Answer::Rejected { reason: Rejection::ReferenceConflict, .. } => {
             Err(create_conflict_error().into())
         }
+        answer => get_declared_position(identity, answer),
+    }
+}
+
+pub(super) async fn send_declaration(
+    ledger: &impl Ledger,
+    declaration: ListDeclaration,
+) -> Result<Answer, ClientError> {
+    let operation = Operation::DeclareList(declaration.into());
+    Ok(ledger.submit_request(ledger.sign_request(operation, String::new()).await?).await)
+}
+
+pub(super) fn get_declared_position(
+    identity: &CsvIdentity,
+    answer: Answer,
+) -> Result<EntryPosition, RunError> {
+    match answer {
+        Answer::Settled { position, .. } => Ok(position),
         Answer::Refused(reason) => Err(ClientError::Refused(reason).into()),
         Answer::Unknown | Answer::Declined(_) | Answer::Inconclusive(Rejection::Expired) => {
             Err(ClientError::Timeout.into())

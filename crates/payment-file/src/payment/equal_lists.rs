@@ -26,6 +26,11 @@ pub(crate) fn describe_equal_list(date: Date) -> anyhow::Error {
     )
 }
 
+/// Returns whether `repeated_lists` names a list of `date`. The ledger does not show its id.
+pub(crate) fn is_date_repeated(repeated_lists: &[String], date: Date) -> bool {
+    repeated_lists.iter().any(|name| name.ends_with(&format!("@{date}")))
+}
+
 pub(super) async fn read_payment_claim(
     ledger: &impl Ledger,
     list: &PaymentList,

@@ -6,11 +6,12 @@ use std::time::Duration;
 use tokio::task::{JoinError, spawn_blocking};
 use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
-    BankId, ContentTag, Currency, DAY, Digest, Entry, EntryPosition, Height, ListDeclaration,
-    Operation, Outcome, Parameters, PaymentDate, PaymentStatus, QueryAnswer, QueryKind, Receipt,
+    BankId, ContentTag, Currency, Digest, Entry, EntryPosition, Height, ListDeclaration, Operation,
+    Outcome, Parameters, PaymentDate, PaymentStatus, Posting, QueryAnswer, QueryKind, Receipt,
     Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject,
 };
 
+use super::debits::DebitQuery;
 use crate::list::Row;
 
 const MAX_RECEIPT_CHUNK_BYTES: usize = 64 << 20;
@@ -123,6 +124,16 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         _: &[Row],
     ) -> impl Future<Output = Result<Vec<PaymentStatus>, ClientError>> + Send {
         async { Ok(Vec::new()) }
+    }
+
+    /// Passes each debit that `query` selects to `visit_debit`, and possibly other rows of the bank.
+    /// Fails unless f + 1 replicas confirm that none is missing.
+    fn visit_debits(
+        &self,
+        _query: &DebitQuery,
+        _visit_debit: impl FnMut(&Posting) + Send,
+    ) -> impl Future<Output = Result<(), ClientError>> + Send {
+        async { Err(ClientError::Refused(Refusal::TooOld)) }
     }
 
     /// See [`Client::has_content_tag`].
@@ -268,21 +279,20 @@ impl Ledger for ClusterLedger {
         if self.cluster.get_committee().find_replica(bank).is_none() {
             return Ok(Vec::new());
         }
-        let required_since = self.client.read_key_directory().await?.required_since;
-        let (Some(required_since @ 1..), Some(PaymentDate::Day(date))) =
-            (required_since, rows[0].terms.date)
-        else {
-            return Ok(Vec::new());
-        };
-        let rules = self.client.read_reference_rules().await?;
-        // A lifetime counts from the end of a day, which may have 25 hours.
-        if rules.time_zone.get_day_start(date)
-            > required_since + rules.standard_lifetime_us + 2 * DAY
-        {
+        let Some(PaymentDate::Day(date)) = rows[0].terms.date else { return Ok(Vec::new()) };
+        if self.read_plaintext_period(date).await?.is_none() {
             return Ok(Vec::new());
         }
         let subjects = Vec::from_iter(rows.iter().map(Row::create_subject));
         self.client.read_unencrypted_statuses(bank, &subjects).await
+    }
+
+    async fn visit_debits(
+        &self,
+        query: &DebitQuery,
+        visit_debit: impl FnMut(&Posting) + Send,
+    ) -> Result<(), ClientError> {
+        self.scan_statements(query, visit_debit).await
     }
 
     fn has_content_tag(&self, operation: &Operation, tag: ContentTag) -> bool {

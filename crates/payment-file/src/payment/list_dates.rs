@@ -6,13 +6,15 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, DAY, Date, Digest, EntryPosition, ListDeclaration, MAX_REFERENCE_WINDOW, Operation,
-    PaymentStatus, StatusSubject, hash_value,
+    BankId, DAY, Date, Digest, EntryPosition, ListDeclaration, MAX_REFERENCE_WINDOW, PaymentStatus,
+    Rejection, StatusSubject, hash_value,
 };
 
-use super::Ledger;
 use super::added_rows::has_own_record;
+use super::declaration::{get_declared_position, send_declaration};
 use super::unpaid_rows::has_date_of_row;
+use super::{Answer, Ledger};
+use crate::RunError;
 use crate::list::{CsvIdentity, PaymentList};
 
 /// The first query covers the default lifetime and the first expired day.
@@ -35,6 +37,26 @@ pub(crate) struct ReusedId {
     date: Date,
     other_date: Date,
     is_refusal: bool,
+}
+
+/// A declaration or a refusal that concerns a list's id.
+pub(super) struct IdRecord {
+    pub date: Date,
+    pub is_refusal: bool,
+    /// Of two lists that were declared at the same time, the earlier one proceeds.
+    is_later_declaration: bool,
+}
+
+/// Returns the error of a list that has paid nothing, if one of `records` forbids it.
+pub(super) fn find_reused_id(identity: &CsvIdentity, records: &[IdRecord]) -> Option<ReusedId> {
+    let &IdRecord { date: other_date, is_refusal, .. } =
+        records.iter().find(|own| !own.is_later_declaration)?;
+    Some(ReusedId {
+        id: identity.id.0.clone(),
+        date: identity.declaration.date,
+        other_date,
+        is_refusal,
+    })
 }
 
 fn derive_refusal_id(identity: &CsvIdentity) -> Digest {
@@ -74,14 +96,13 @@ pub(super) async fn has_own_verdict(
     Ok(false)
 }
 
-/// Finds what forbids a list that has paid nothing. Of two lists that were declared at the same time,
-/// the one with the lower `declared_at` proceeds.
-pub(crate) async fn find_reused_id(
+/// Reads the declarations of the list's id with other dates, and the refusals that concern the list.
+pub(super) async fn read_id_records(
     ledger: &impl Ledger,
     bank: BankId,
     identity: &CsvIdentity,
     declared_at: Option<EntryPosition>,
-) -> Result<Option<ReusedId>, ClientError> {
+) -> Result<Vec<IdRecord>, ClientError> {
     let ListDeclaration { list_id: own_id, date: own_date, .. } = identity.declaration;
     let refusal_id = derive_refusal_id(identity);
     let list_ids = [identity.id.list_digests(), vec![refusal_id]].concat();
@@ -89,7 +110,7 @@ pub(crate) async fn find_reused_id(
         true => declared_at.is_none() || date == own_date,
         false => (list_id, date) != (own_id, own_date),
     };
-    let (mut days, mut directions) = (0..=FIRST_DAY_COUNT, vec![-1, 1]);
+    let (mut days, mut directions, mut records) = (0..=FIRST_DAY_COUNT, vec![-1, 1], Vec::new());
     while !directions.is_empty() && *days.start() <= MAX_DAY_COUNT {
         let offsets =
             days.clone().flat_map(|count| directions.iter().map(move |sign| sign * count));
@@ -114,16 +135,51 @@ pub(crate) async fn find_reused_id(
                 PaymentStatus::Postdated => directions.retain(|&sign| sign < 0),
                 // A refusal with other rows has paid nothing, and is no copy of this list.
                 PaymentStatus::Conflict { .. } if is_refusal && other_date != own_date => {}
-                _ if is_later && !is_refusal => {}
                 _ => {
-                    let id = identity.id.0.clone();
-                    return Ok(Some(ReusedId { id, date: own_date, other_date, is_refusal }));
+                    let is_later_declaration = is_later && !is_refusal;
+                    records.push(IdRecord { date: other_date, is_refusal, is_later_declaration });
                 }
             }
         }
         days = days.end() + 1..=MAX_DAY_COUNT.min(2 * days.end());
     }
-    Ok(None)
+    Ok(records)
+}
+
+async fn create_start_marker(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+) -> Result<ListDeclaration, ClientError> {
+    let ListDeclaration { list_id, date, .. } = identity.declaration;
+    create_probe(ledger, bank, identity, hash_value("started-list", &list_id), date).await
+}
+
+/// Precedes a declaration. It tells the later of two concurrent copies from a list of release 0.5.0.
+pub(super) async fn record_start(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+) -> Result<(), RunError> {
+    let marker = create_start_marker(ledger, bank, identity).await?;
+    match send_declaration(ledger, marker).await? {
+        // An edited copy, or a terminal with another tag key, has recorded it.
+        Answer::Rejected { reason: Rejection::ReferenceConflict, .. }
+        | Answer::Inconclusive(Rejection::ContentNotComparable) => Ok(()),
+        answer => get_declared_position(identity, answer).map(drop),
+    }
+}
+
+/// Returns whether [`record_start`] has preceded the declaration at `declared_at`.
+pub(super) async fn has_start_marker(
+    ledger: &impl Ledger,
+    bank: BankId,
+    identity: &CsvIdentity,
+    declared_at: EntryPosition,
+) -> Result<bool, ClientError> {
+    let subject = StatusSubject::List(create_start_marker(ledger, bank, identity).await?);
+    let statuses = ledger.read_statuses([subject].into_iter(), declared_at.height).await?;
+    Ok(statuses != [PaymentStatus::Unused])
 }
 
 /// Has the ledger remember the refusal for the list's own lifetime. Otherwise a rerun would pay it
@@ -135,8 +191,6 @@ pub(crate) async fn record_refusal(
 ) -> Result<(), ClientError> {
     let date = identity.declaration.date;
     let marker = create_probe(ledger, bank, identity, derive_refusal_id(identity), date).await?;
-    let request = ledger.sign_request(Operation::DeclareList(marker.into()), String::new()).await?;
     // The list is refused whatever the answer is, and each rerun records that again.
-    ledger.submit_request(request).await;
-    Ok(())
+    send_declaration(ledger, marker).await.map(drop)
 }

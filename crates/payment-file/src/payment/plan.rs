@@ -16,13 +16,18 @@ use super::added_rows::has_own_record;
 use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
 use super::equal_lists::{PaymentClaim, claim_payments, read_payment_claim};
-use super::list_dates::{find_reused_id, has_own_verdict, record_refusal};
+use super::list_dates::{
+    find_reused_id, has_own_verdict, has_start_marker, read_id_records, record_refusal,
+    record_start,
+};
 use super::new_transactions::check_new_transactions;
+use super::old_lists::RowClaims;
 use super::payer::{Payer, Progress, StopReason};
 use super::unpaid_rows::list_unpaid_rows;
 use super::{Ledger, OfferedRow, RowResult, RowStatus, find_recorded_result};
 use crate::RunError;
 use crate::list::{CsvIdentity, PaymentList, Row, Source};
+use crate::output::fold_text;
 
 /// How long an interrupt leaves for the references of the unpaid rows.
 const OFFER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -71,6 +76,7 @@ pub struct Plan {
     declaration: Option<ListDeclaration>,
     pub(crate) declared_at: Option<EntryPosition>,
     pub(crate) payment_claim: PaymentClaim,
+    row_claims: Option<RowClaims>,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -99,55 +105,89 @@ async fn start_list(
     if let PaymentClaim::Missing(claim) = payment_claim {
         claim_payments(ledger, identity, claim).await?;
     }
+    record_start(ledger, bank, identity).await?;
     let position = declare_list(ledger, identity, declaration).await?;
-    let Some(error) = find_reused_id(ledger, bank, identity, Some(position)).await? else {
-        return Ok(());
-    };
+    let records = read_id_records(ledger, bank, identity, Some(position)).await?;
+    let Some(error) = find_reused_id(identity, &records) else { return Ok(()) };
     record_refusal(ledger, bank, identity).await?;
     Err(RunError::Other(error.into()))
+}
+
+/// Fails if the list may be a redated copy. Returns what it must claim before it sends a row.
+async fn check_other_dates(
+    ledger: &impl Ledger,
+    (list, identity): (&PaymentList, &CsvIdentity),
+    statuses: &[PaymentStatus],
+    declared_at: Option<EntryPosition>,
+    repeated_lists: &[String],
+) -> Result<Option<RowClaims>, RunError> {
+    let own_name = fold_text(&format!("{}@{}", identity.id.0, identity.declaration.date));
+    if declared_at.is_some() && repeated_lists.iter().any(|name| fold_text(name) == own_name) {
+        return Ok(None);
+    }
+    let records = read_id_records(ledger, list.get_bank(), identity, declared_at).await?;
+    if let Some(error) = find_reused_id(identity, &records) {
+        // Release 0.5.0 allowed an id with several dates, and a list that it began must be finished.
+        let is_begun = match declared_at {
+            Some(position) => {
+                !has_start_marker(ledger, list.get_bank(), identity, position).await?
+                    || has_own_verdict(ledger, list, identity, statuses, position).await?
+            }
+            None => false,
+        };
+        if !is_begun {
+            return Err(RunError::Other(error.into()));
+        }
+    }
+    let rows = list.rows.iter().zip(statuses).filter(|&(_, &own)| own == PaymentStatus::Unused);
+    let unpaid_rows = Vec::from_iter(rows.map(|(row, _)| row));
+    if records.is_empty() || unpaid_rows.is_empty() {
+        return Ok(None);
+    }
+    let other_dates = records.iter().filter(|own| !own.is_refusal).map(|own| own.date).collect();
+    RowClaims::check_rows(ledger, identity, &unpaid_rows, other_dates).await.map(Some)
 }
 
 impl Plan {
     /// Fails if `list` is an edited or redated copy of a declared list, or is dated in the ledger's
     /// future. A real run calls [`crate::OutputFiles::read_plan`], which also acts on such a refusal.
     pub async fn read_statuses(ledger: &impl Ledger, list: PaymentList) -> Result<Self, RunError> {
-        Self::read_or_return_list(ledger, list, |_| Ok(false)).await.map_err(|refusal| refusal.0)
+        Self::preview_list(ledger, list, &[]).await
     }
 
-    /// `has_old_run` tells whether release 0.5.0 has run the list's references.
+    /// Like [`Self::read_statuses`], with the `repeated_lists` of [`crate::check_new_list`].
+    pub async fn preview_list(
+        ledger: &impl Ledger,
+        list: PaymentList,
+        repeated_lists: &[String],
+    ) -> Result<Self, RunError> {
+        Self::read_or_return_list(ledger, list, repeated_lists).await.map_err(|refusal| refusal.0)
+    }
+
     pub(crate) async fn read_or_return_list(
         ledger: &impl Ledger,
-        mut list: PaymentList,
-        has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
+        list: PaymentList,
+        repeated_lists: &[String],
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
-        let read_plan = async {
-            let (results, declaration, declared_at) =
-                Self::read_results(ledger, &mut list, has_old_run).await?;
-            let payment_claim = match (&list.source, &declaration) {
-                (Source::Csv(identity), Some(_)) => {
-                    read_payment_claim(ledger, &list, identity).await?
-                }
-                _ => PaymentClaim::Held,
-            };
-            Ok((results, declaration, declared_at, payment_claim))
-        };
-        match read_plan.await {
-            Ok((results, declaration, declared_at, payment_claim)) => {
-                Ok(Self { list, results, declaration, declared_at, payment_claim })
-            }
-            Err(error) => Err((error, list).into()),
+        let (results, declaration, declared_at, row_claims) = Default::default();
+        let payment_claim = PaymentClaim::Held;
+        let mut plan = Self { list, results, declaration, declared_at, payment_claim, row_claims };
+        match plan.read_results(ledger, repeated_lists).await {
+            Ok(()) => Ok(plan),
+            Err(error) => Err((error, plan.list).into()),
         }
     }
 
     async fn read_results(
+        &mut self,
         ledger: &impl Ledger,
-        list: &mut PaymentList,
-        has_old_run: impl FnOnce(&PaymentList) -> anyhow::Result<bool>,
-    ) -> Result<(Vec<RowResult>, Option<ListDeclaration>, Option<EntryPosition>), RunError> {
+        repeated_lists: &[String],
+    ) -> Result<(), RunError> {
+        let list = &mut self.list;
         if !list.currency.is_empty() {
             list.currency.check_currency(ledger.read_currency().await?)?;
         }
-        let state = prepare_declaration(ledger, list).await?;
+        let state = prepare_declaration(ledger, list, repeated_lists).await?;
         let statuses = ledger.read_statuses(list.rows.iter().map(Row::create_subject), 0).await?;
         if let Some(index) = statuses.iter().position(|&status| status == PaymentStatus::Postdated)
         {
@@ -167,20 +207,10 @@ impl Plan {
         };
         if let Source::Csv(identity) = &list.source
             && (declaration.is_some() || declared_at.is_some())
-            && let Some(error) =
-                find_reused_id(ledger, list.get_bank(), identity, declared_at).await?
         {
-            // Release 0.5.0 allowed an id with several dates, and a list that it began must be finished.
-            let is_begun = match declared_at {
-                Some(position) => {
-                    has_own_verdict(ledger, list, identity, &statuses, position).await?
-                        || has_old_run(list)?
-                }
-                None => false,
-            };
-            if !is_begun {
-                return Err(RunError::Other(error.into()));
-            }
+            self.row_claims =
+                check_other_dates(ledger, (list, identity), &statuses, declared_at, repeated_lists)
+                    .await?;
         }
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
@@ -194,7 +224,11 @@ impl Plan {
             }
         }
         check_new_transactions(ledger, list, &mut results).await?;
-        Ok((results, declaration, declared_at))
+        if let (Source::Csv(identity), Some(_)) = (&list.source, &declaration) {
+            self.payment_claim = read_payment_claim(ledger, list, identity).await?;
+        }
+        (self.results, self.declaration, self.declared_at) = (results, declaration, declared_at);
+        Ok(())
     }
 
     /// Returns whether the list is a CSV that no run has declared.
@@ -247,16 +281,26 @@ impl Plan {
         interrupt: impl Future<Output = ()> + Send,
         report_progress: &(impl Fn(Progress) + Sync),
     ) -> Result<Report, RunError> {
-        let Self { mut list, mut results, declaration, payment_claim, .. } = self;
+        let Self { mut list, mut results, declaration, payment_claim, row_claims, .. } = self;
         let interrupt = interrupt.shared();
         let (mut stop_reason, mut rejection_height) = (None, 0);
         if let Source::Csv(identity) = &list.source
-            && let Some(declaration) = declaration
+            && (declaration.is_some() || row_claims.is_some())
         {
+            let prepare_payments = async {
+                if let Some(declaration) = declaration {
+                    start_list(ledger, list.get_bank(), identity, declaration, payment_claim)
+                        .await?;
+                }
+                match row_claims {
+                    Some(claims) => claims.claim_rows(ledger, identity).await,
+                    None => Ok(()),
+                }
+            };
             tokio::select! {
                 biased;
                 () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
-                outcome = start_list(ledger, list.get_bank(), identity, declaration, payment_claim) => outcome?,
+                outcome = prepare_payments => outcome?,
             }
         }
         if stop_reason.is_none() {

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 use wulan_client::{ClientError, Secret};
 use wulan_ledger::RecordStatus;
-use wulan_payment_file::{Answer, Ledger, Row};
+use wulan_payment_file::{Answer, DebitQuery, Ledger, Row};
 use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::*;
 
@@ -45,6 +45,8 @@ pub struct State {
     pub denies_plain_references: bool,
     /// No replica supplies the blocks up to this one.
     pub pruned_height: Height,
+    /// Statements still cover the pruned blocks.
+    pub has_archives: bool,
     /// One for each block, from height 1, with its ledger time.
     pub entries: Vec<(Micros, Request, Entry)>,
     cluster: TestCluster,
@@ -224,6 +226,7 @@ impl ModelLedger {
             lag_block_count: 0,
             denies_plain_references: true,
             pruned_height: 0,
+            has_archives: true,
             entries: Vec::new(),
             ledger: wulan_ledger::Ledger::from_genesis(&cluster.genesis),
             lagging_ledger: wulan_ledger::Ledger::from_genesis(&cluster.genesis),
@@ -304,6 +307,28 @@ impl Ledger for ModelLedger {
             return Ok(vec![PaymentStatus::Unused; rows.len()]);
         }
         self.read_statuses(rows.iter().map(Row::create_subject), 0).await
+    }
+
+    async fn visit_debits(
+        &self,
+        query: &DebitQuery,
+        mut visit_debit: impl FnMut(&Posting) + Send,
+    ) -> Result<(), ClientError> {
+        sleep(LATENCY).await;
+        let state = self.0.lock();
+        let from = TimeZone::default().get_day_start(query.date) - 9 * DAY;
+        for (position, ledger_time, entry) in state.list_entries().filter(|own| own.1 >= from) {
+            if position.height <= state.pruned_height && !state.has_archives {
+                return Err(ClientError::Refused(Refusal::TooOld));
+            }
+            let row = StatementRow { position, ledger_time, entry: entry.clone() };
+            let Some(mut posting) = Posting::from_row(&row) else { continue };
+            let request = &state.entries[position.height as usize - 1].1;
+            posting.remittance =
+                query.with_remittances.then(|| Remittance(request.get_remittance().into()));
+            visit_debit(&posting);
+        }
+        Ok(())
     }
 
     async fn encrypt_declaration(

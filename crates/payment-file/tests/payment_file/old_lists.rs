@@ -1,15 +1,17 @@
 //! Lists that are declared although their id has another date, as release 0.5.0 allowed.
 
 use std::fs;
+use std::time::Duration;
 
-use tokio::time::advance;
-use wulan_payment_file::{Plan, preview_plan};
+use tokio::time::{advance, timeout};
+use wulan_payment_file::Plan;
 use wulan_types::Operation;
 
 use crate::harness::{Harness, ONE_DAY, add_titles, format_results};
-use crate::model_ledger::START_DATE;
+use crate::model_ledger::{Fault, START_DATE};
 
 const DATE_ERROR: &str = "is not paid, because its id";
+const COPY_ERROR: &str = "is not continued, because its id";
 
 /// Declares the list without looking up other dates, and sends the rows at `row_indexes`.
 fn begin_list(harness: &Harness, text: &str, row_indexes: &[usize]) {
@@ -21,39 +23,116 @@ fn begin_list(harness: &Harness, text: &str, row_indexes: &[usize]) {
     }
 }
 
-/// Runs yesterday's list, and begins today's, whose only row gets an unrecorded rejection.
-async fn begin_rejected_list(harness: &Harness) -> String {
-    let first = add_titles("daily", "from,to,amount,reference\n0-1,1-1,1,INV-1\n");
-    harness.pay_text(&first.replace(START_DATE, "2027-01-09")).await;
-    harness.downgrade_results();
-    let text = add_titles("daily", "from,to,amount,reference\n0-2,1-1,10,INV-2\n");
+/// Returns yesterday's and today's list of one id. Each has one row with `cells` in `columns`.
+fn format_lists(columns: &str, cells: [&str; 2]) -> [String; 2] {
+    let [first, second] = cells
+        .map(|own| add_titles("daily", &format!("from,to,amount,{columns}\n0-2,1-1,10,{own}\n")));
+    [first.replace(START_DATE, "2027-01-09"), second]
+}
+
+/// Declares the list, whose first row gets an unrecorded rejection.
+fn begin_rejected_list(harness: &Harness, text: &str) {
     harness.ledger.0.lock().set_frozen(2, true);
-    begin_list(harness, &text, &[0]);
+    begin_list(harness, text, &[0]);
     harness.ledger.0.lock().set_frozen(2, false);
-    text
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_list_whose_rows_0_5_0_saw_rejected_is_finished_beside_its_results() {
-    let harness = Harness::new();
-    let text = begin_rejected_list(&harness).await;
-    // The results of other references are no evidence.
-    assert!(harness.pay_text(&text).await.contains(DATE_ERROR));
-    let results = "from,to,amount,reference,line,status,code,height,index,wulan_reference\n0-2,1-1,10,INV-2,4,rejected,account_frozen,,,INV-2\n";
-    fs::write(harness.get_path("input.results.csv"), results).unwrap();
-    let (path, list) = (harness.get_path("input"), harness.parse_text(&text).unwrap());
-    assert!(preview_plan(&harness.ledger, &path, list).await.is_ok());
-    assert_eq!(harness.pay_text(&text).await, "settled");
-    assert_eq!(Harness::from_ledger(harness.ledger.clone()).pay_text(&text).await, "earlier");
-}
+const REWRITTEN_CELLS: [[&str; 2]; 5] = [
+    ["000556,a", "556,a"],
+    ["000556,a", "556,b"],
+    ["2027-01,a", "Jan-27,a"],
+    ["2027-01-08,2027-01", "46395,Jan-27"],
+    ["INV-1,a", "inv 1,a"],
+];
 
-/// Known issue B1036: in the ledger, it looks like the later of two concurrent copies.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "is not paid, because its id")]
 async fn a_list_whose_rows_0_5_0_saw_rejected_is_finished_without_its_results() {
-    let harness = Harness::new();
-    let text = begin_rejected_list(&harness).await;
+    for cells in [["INV-1,a", "INV-2,a"], ["1001,a", "1002,a"], ["2027-01,a", "2027-02,b"]] {
+        let (harness, [first, text]) =
+            (Harness::new(), format_lists("reference,remittance", cells));
+        assert_eq!(harness.pay_text(&first).await, "settled");
+        begin_rejected_list(&harness, &text);
+        let other = Harness::from_ledger(harness.ledger.clone());
+        assert_eq!(other.pay_text(&text).await, "settled");
+        assert_eq!(other.pay_text(&text).await, "earlier");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rewritten_copy_that_0_5_0_began_pays_no_row_again() {
+    for (cells, has_paid_row) in
+        REWRITTEN_CELLS.into_iter().flat_map(|own| [(own, false), (own, true)])
+    {
+        let (harness, [first, mut copy]) =
+            (Harness::new(), format_lists("reference,remittance", cells));
+        begin_list(&harness, &first, &[0]);
+        if has_paid_row {
+            copy += "0-1,1-1,1,NEW,c\n";
+            begin_list(&harness, &copy, &[1]);
+        }
+        begin_rejected_list(&harness, &copy);
+        let reference = cells[1].split(',').next().unwrap();
+        let results = format!(
+            "line,status,code,height,index,wulan_reference\n4,rejected,account_frozen,,,{reference}\n"
+        );
+        fs::write(harness.get_path("input.results.csv"), results).unwrap();
+        // The last run follows the expiry of the first date.
+        for day_count in [0, 7] {
+            advance(day_count * ONE_DAY).await;
+            harness.ledger.0.lock().set_frozen(7, true);
+            let result = harness.pay_text(&copy).await;
+            assert!(
+                result.contains("line 4 equals a payment of 2027-01-09"),
+                "{cells:?}: {result}"
+            );
+        }
+        assert_eq!(harness.ledger.compute_paid_total(), 10 + u64::from(has_paid_row));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_first_list_does_not_pay_a_row_that_0_5_0_paid_in_its_copy() {
+    let (harness, [first, copy]) = (Harness::new(), format_lists("reference", ["000556", "556"]));
+    begin_rejected_list(&harness, &first);
+    begin_list(&harness, &copy, &[0]);
+    assert!(harness.pay_text(&first).await.contains(COPY_ERROR));
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_unpaid_lists_that_run_at_once_pay_only_distinct_rows() {
+    let cases = REWRITTEN_CELLS.map(|cells| (cells, 0..=10));
+    for (cells, totals) in cases.into_iter().chain([(["1001,a", "1002,a"], 20..=20)]) {
+        let (harness, texts) = (Harness::new(), format_lists("reference,remittance", cells));
+        texts.iter().for_each(|text| begin_rejected_list(&harness, text));
+        harness.ledger.0.lock().lag_block_count = 2;
+        let other = Harness::from_ledger(harness.ledger.clone());
+        tokio::join!(harness.pay_text(&texts[0]), other.pay_text(&texts[1]));
+        assert!(totals.contains(&harness.ledger.compute_paid_total()), "{cells:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_list_whose_other_date_is_pruned_needs_the_option() {
+    let (mut harness, [first, text]) = (Harness::new(), format_lists("reference", ["1", "2"]));
+    begin_list(&harness, &first, &[0]);
+    begin_rejected_list(&harness, &text);
+    harness.ledger.0.lock().pruned_height = 2;
+    harness.ledger.0.lock().has_archives = false;
+    let name = format!("daily@{START_DATE}");
+    assert!(harness.pay_text(&text).await.ends_with(&format!("--repeat-list {name:?}")));
+    harness.repeated_lists = vec![name];
     assert_eq!(harness.pay_text(&text).await, "settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_concurrent_copy_that_was_killed_before_its_refusal_stays_refused() {
+    let (harness, [first, copy]) = (Harness::new(), format_lists("reference", ["000556", "556"]));
+    let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&copy).unwrap()).await;
+    begin_list(&harness, &first, &[]);
+    harness.ledger.0.lock().faults = [None, Some(Fault::LostReceipt)].into();
+    let run = plan.unwrap().pay_rows(&harness.ledger, std::future::pending(), &|_| {});
+    assert!(timeout(Duration::from_secs(1), run).await.is_err());
+    assert!(harness.pay_text(&copy).await.contains(DATE_ERROR));
 }
 
 #[tokio::test(start_paused = true)]
@@ -66,7 +145,7 @@ async fn the_later_of_two_declarations_does_not_proceed_on_the_rows_of_the_earli
     begin_list(&harness, &copy, &[]);
     assert_eq!(harness.pay_text(&text).await, "settled settled");
     let result = harness.pay_text(&copy).await;
-    assert!(result.contains(DATE_ERROR), "{result}");
+    assert!(result.contains(COPY_ERROR), "{result}");
     assert_eq!(harness.ledger.compute_paid_total(), 30);
 }
 

@@ -14,7 +14,8 @@ const TABLE: &str = "from,to,amount,reference\n0-1,1-1,10,INV-17\n";
 async fn a_row_is_not_rejected_while_an_earlier_request_can_settle_it() {
     let (harness, text) = (Harness::new(), add_titles("suppliers", TABLE));
     harness.ledger.0.lock().set_frozen(1, true);
-    harness.ledger.0.lock().faults = [None, Some(Fault::FalseRefusal(VALIDITY * 9 / 10))].into();
+    harness.ledger.0.lock().faults =
+        [None, None, Some(Fault::FalseRefusal(VALIDITY * 9 / 10))].into();
     assert_eq!(harness.pay_text(&text).await, "refused:malformed");
     let unfreeze = async {
         sleep(Duration::from_secs(5)).await;

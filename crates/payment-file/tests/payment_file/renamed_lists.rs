@@ -243,7 +243,7 @@ async fn results_that_a_spreadsheet_has_made_unreadable_stop_a_related_list() {
 #[tokio::test(start_paused = true)]
 async fn a_killed_run_stops_a_copy_under_another_id() {
     let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
-    harness.ledger.0.lock().faults = [None, None, None, Some(Fault::LostRequest)].into();
+    harness.ledger.0.lock().faults = [None, None, None, None, Some(Fault::LostRequest)].into();
     timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();
     assert!(harness.pay_text(&add_titles("wages-2", DERIVED)).await.contains(REPEAT_ERROR));
     assert_eq!(harness.pay_text(&text).await, "earlier settled");
@@ -299,9 +299,24 @@ async fn an_undeclared_list_keeps_its_plain_references_under_encryption() {
     finish_undeclared_list(false).await;
 }
 
-/// Known issue B817: only the own replica is asked for plain references.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "each row must be paid once\n  left: 40")]
 async fn an_undeclared_list_keeps_its_plain_references_although_the_own_replica_lies() {
     finish_undeclared_list(true).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_new_list_stops_if_the_payments_before_encryption_are_pruned() {
+    let (mut harness, text) =
+        (create_terminal(&Harness::new(), &[0]), add_titles("wages", DERIVED));
+    {
+        let mut state = harness.ledger.0.lock();
+        state.set_frozen(7, true);
+        (state.pruned_height, state.has_archives) = (1, false);
+    }
+    let name = format!("@{START_DATE}");
+    assert!(harness.pay_text(&text).await.ends_with(&format!("--repeat-list {name:?}")));
+    harness.repeated_lists = vec![name];
+    assert_eq!(harness.pay_text(&text).await, "settled settled");
+    harness.repeated_lists.clear();
+    assert_eq!(harness.pay_text(&text).await, "earlier earlier");
 }

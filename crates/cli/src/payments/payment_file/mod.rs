@@ -13,7 +13,7 @@ use wulan_node::TerminationSignals;
 use wulan_payment_file::iso20022::{AccountMap, read_message};
 use wulan_payment_file::{
     AmountFormat, ClusterLedger, CsvOptions, ListOptions, OutputFiles, OutputPaths, PaymentList,
-    Plan, Progress, RunError, archive_stale_outputs, check_new_list, preview_plan, read_csv,
+    Plan, Progress, RunError, archive_stale_outputs, check_new_list, read_csv,
 };
 
 use crate::output::{Exit, Printer};
@@ -159,7 +159,7 @@ impl FileArguments {
         printer: Printer,
     ) -> Result<Exit, RunError> {
         if self.dry_run {
-            let plan = preview_plan(&ledger, path, list).await?;
+            let plan = Plan::preview_list(&ledger, list, &self.repeat_list).await?;
             let plan = self.check_plan(&ledger, path, plan).await?;
             return Ok(report::print_plan(
                 &plan.list,
