@@ -31,8 +31,8 @@ use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
 use crate::list::{CsvIdentity, Source};
 use crate::payment::{
-    EditedList, PaymentClaim, PossibleCopy, ReusedId, describe_equal_list, find_added_rows,
-    is_date_repeated, record_refusal,
+    EditedList, PaymentClaim, PossibleCopy, ReusedId, describe_equal_list, describe_other_key,
+    find_added_rows, is_date_repeated, record_refusal,
 };
 use crate::spreadsheet::escape_cell;
 use crate::{
@@ -130,9 +130,9 @@ pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Re
     check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)?;
     let date = identity.declaration.date;
     match plan.payment_claim {
-        PaymentClaim::OtherList if !is_date_repeated(repeated_lists, date) => {
-            Err(describe_equal_list(date))
-        }
+        _ if is_date_repeated(repeated_lists, date) => Ok(()),
+        PaymentClaim::OtherList => Err(describe_equal_list(date)),
+        PaymentClaim::OtherKey => Err(describe_other_key(date)),
         _ => Ok(()),
     }
 }

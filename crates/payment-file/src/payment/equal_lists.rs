@@ -1,11 +1,14 @@
 //! Stops a list without references whose payments another list of its date has, at any path.
 //!
 //! Nothing else in the ledger links two ids. So a first run also declares its id under a name that
-//! derives from its payments.
+//! derives from its payments. That name depends on a tag key, which an earlier claim selects for all
+//! lists of the date with the same accounts and amounts.
 
 use anyhow::anyhow;
 use wulan_client::ClientError;
-use wulan_types::{ContentTag, Date, ListDeclaration, PaymentStatus, StatusSubject, hash_value};
+use wulan_types::{
+    BankId, ContentTag, Date, Digest, ListDeclaration, PaymentStatus, StatusSubject, hash_value,
+};
 
 use super::Ledger;
 use super::declaration::submit_declaration;
@@ -14,10 +17,12 @@ use crate::list::{CsvIdentity, Payment, PaymentList, normalize_text};
 
 /// What the ledger has of the payments of a new list.
 pub(crate) enum PaymentClaim {
-    Missing(ListDeclaration),
-    /// By this list, or no claim is needed.
-    Held,
+    /// In the order of their submission.
+    Missing(Vec<ListDeclaration>),
+    Unneeded,
     OtherList,
+    /// A list with the same accounts and amounts has run under a tag key that this terminal lacks.
+    OtherKey,
 }
 
 pub(crate) fn describe_equal_list(date: Date) -> anyhow::Error {
@@ -26,9 +31,32 @@ pub(crate) fn describe_equal_list(date: Date) -> anyhow::Error {
     )
 }
 
+pub(crate) fn describe_other_key(date: Date) -> anyhow::Error {
+    anyhow!(
+        "another list of {date} with the same accounts and amounts has run under a key that tag.key lacks, or before encryption. To continue that list, restore its id and its key. Only if all rows are further payments, pass --repeat-list \"@{date}\""
+    )
+}
+
 /// Returns whether `repeated_lists` names a list of `date`. The ledger does not show its id.
 pub(crate) fn is_date_repeated(repeated_lists: &[String], date: Date) -> bool {
     repeated_lists.iter().any(|name| name.ends_with(&format!("@{date}")))
+}
+
+fn hash_payments(list: &PaymentList, hash_payment: impl Fn(&Payment) -> Digest) -> Digest {
+    let mut digests = Vec::from_iter(list.rows.iter().map(|row| hash_payment(&row.payment)));
+    digests.sort_unstable();
+    hash_value("list-payments", &digests)
+}
+
+/// Hashes `digest` with each tag key, or returns one plain hash if the cluster does not encrypt.
+async fn list_keyed_digests(
+    ledger: &impl Ledger,
+    bank: BankId,
+    digest: Digest,
+) -> Result<Vec<Digest>, ClientError> {
+    let secrets = ledger.derive_list_secrets(bank, digest).await?;
+    let values = secrets.iter().map(|own| own.0).chain(secrets.is_empty().then_some(digest.0));
+    Ok(values.map(|own| hash_value("payment-claim", &own)).collect())
 }
 
 pub(super) async fn read_payment_claim(
@@ -37,41 +65,52 @@ pub(super) async fn read_payment_claim(
     identity: &CsvIdentity,
 ) -> Result<PaymentClaim, ClientError> {
     if !identity.has_derived_references {
-        return Ok(PaymentClaim::Held);
+        return Ok(PaymentClaim::Unneeded);
     }
-    let mut digests = Vec::from_iter(list.rows.iter().map(|row| {
-        let Payment { from, to, amount, remittance } = &row.payment;
+    // The replicas see these values anyway. A plain digest of the remittances would confirm a guess.
+    let public_digest =
+        hash_payments(list, |own| hash_value("list-amount", &(own.from, own.to, own.amount)));
+    let digest = hash_payments(list, |Payment { from, to, amount, remittance }| {
         hash_value("list-payment", &(from, to, amount, &*normalize_text(remittance)))
-    }));
-    digests.sort_unstable();
-    let (bank, digest) = (list.get_bank(), hash_value("list-payments", &digests));
-    let ListDeclaration { list_id, date, rows } = identity.declaration;
-    let (rows, mut claims) = (ContentTag { digest: list_id, ..rows }, Vec::new());
-    // Under encryption, the plain digest would let a replica confirm a guess of the payments.
-    let secrets = ledger.derive_list_secrets(bank, digest).await?;
-    for secret in secrets.iter().map(|own| own.0).chain(secrets.is_empty().then_some(digest.0)) {
-        let list_id = hash_value("payment-claim", &secret);
-        claims
-            .push(ledger.encrypt_declaration(bank, ListDeclaration { list_id, date, rows }).await?);
+    });
+    let (bank, ListDeclaration { list_id, date, rows }) = (list.get_bank(), &identity.declaration);
+    let (key_digests, mut claims) =
+        (list_keyed_digests(ledger, bank, public_digest).await?, Vec::new());
+    for (key_digest, claim_id) in
+        key_digests.into_iter().zip(list_keyed_digests(ledger, bank, digest).await?)
+    {
+        for (list_id, digest) in [(public_digest, key_digest), (claim_id, *list_id)] {
+            let claim =
+                ListDeclaration { list_id, date: *date, rows: ContentTag { digest, ..*rows } };
+            claims.push(ledger.encrypt_declaration(bank, claim).await?);
+        }
     }
     let subjects = Vec::from_iter(claims.iter().cloned().map(StatusSubject::List));
     let statuses = ledger.read_statuses(subjects.into_iter(), 0).await?;
-    let is_of_other_list = |status: &PaymentStatus| {
+    let is_of_other = |status: &PaymentStatus| {
         matches!(status, PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable)
     };
-    Ok(match statuses[0] {
-        _ if statuses.iter().any(is_of_other_list) => PaymentClaim::OtherList,
-        PaymentStatus::Unused => PaymentClaim::Missing(claims.swap_remove(0)),
-        _ => PaymentClaim::Held,
-    })
+    // Each tag key has a claim of the key, and one of the payments.
+    let mut pairs = claims.chunks(2).zip(statuses.chunks(2));
+    let Some((claims, statuses)) = pairs.find(|(_, own)| !is_of_other(&own[0])) else {
+        return Ok(PaymentClaim::OtherKey);
+    };
+    if is_of_other(&statuses[1]) {
+        return Ok(PaymentClaim::OtherList);
+    }
+    let missing = claims.iter().zip(statuses).filter(|&(_, &own)| own == PaymentStatus::Unused);
+    Ok(PaymentClaim::Missing(missing.map(|(claim, _)| claim.clone()).collect()))
 }
 
 /// Fails if another list has claimed the payments since [`read_payment_claim`].
 pub(super) async fn claim_payments(
     ledger: &impl Ledger,
     identity: &CsvIdentity,
-    claim: ListDeclaration,
+    claims: Vec<ListDeclaration>,
 ) -> Result<(), RunError> {
-    let date = claim.date;
-    submit_declaration(ledger, identity, claim, || describe_equal_list(date)).await.map(drop)
+    for claim in claims {
+        let date = claim.date;
+        submit_declaration(ledger, identity, claim, || describe_equal_list(date)).await?;
+    }
+    Ok(())
 }

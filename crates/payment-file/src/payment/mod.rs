@@ -25,7 +25,9 @@ pub use self::claims::{Claim, Derivation};
 pub(crate) use self::claims::{SharedReference, create_claim_reference};
 pub use self::debits::DebitQuery;
 pub(crate) use self::declaration::EditedList;
-pub(crate) use self::equal_lists::{PaymentClaim, describe_equal_list, is_date_repeated};
+pub(crate) use self::equal_lists::{
+    PaymentClaim, describe_equal_list, describe_other_key, is_date_repeated,
+};
 pub(crate) use self::ledger::RECEIPT_CHUNK_LENGTH;
 pub use self::ledger::{Answer, ClusterLedger, Ledger};
 pub(crate) use self::list_dates::{ReusedId, record_refusal};

@@ -102,8 +102,8 @@ async fn start_list(
     declaration: ListDeclaration,
     payment_claim: PaymentClaim,
 ) -> Result<(), RunError> {
-    if let PaymentClaim::Missing(claim) = payment_claim {
-        claim_payments(ledger, identity, claim).await?;
+    if let PaymentClaim::Missing(claims) = payment_claim {
+        claim_payments(ledger, identity, claims).await?;
     }
     record_start(ledger, bank, identity).await?;
     let position = declare_list(ledger, identity, declaration).await?;
@@ -170,7 +170,7 @@ impl Plan {
         repeated_lists: &[String],
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
         let (results, declaration, declared_at, row_claims) = Default::default();
-        let payment_claim = PaymentClaim::Held;
+        let payment_claim = PaymentClaim::Unneeded;
         let mut plan = Self { list, results, declaration, declared_at, payment_claim, row_claims };
         match plan.read_results(ledger, repeated_lists).await {
             Ok(()) => Ok(plan),

@@ -22,8 +22,8 @@ async fn describe_run(table: &str, tag_generations: &[u16]) -> String {
         format!("{name} {tag:.16} {:.16}\n", hash_value("vector", operation).to_string())
     };
     let state = harness.ledger.0.lock();
-    // Release 0.5.0 has no claim of the payments and no start marker, which precede the declaration.
-    let entries = state.list_entries().skip(usize::from(table == DERIVED) + 1);
+    // Release 0.5.0 has no claims and no start marker, which precede the declaration.
+    let entries = state.list_entries().skip(if table == DERIVED { 3 } else { 1 });
     let mut lines = Vec::from_iter(entries.map(|(.., own)| describe_operation(&own.operation)));
     lines.sort();
     lines.dedup();

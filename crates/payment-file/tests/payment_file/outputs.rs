@@ -63,7 +63,7 @@ async fn an_expired_list_shows_no_reference_that_it_may_not_have_had() {
     harness.pay_text(&text).await;
     assert_eq!(read_cell(&harness, "wulan_reference").unwrap(), paid_reference);
     assert_eq!(read_cell(&harness, "wulan_possible_references"), None);
-    harness.ledger.0.lock().pruned_height = 5;
+    harness.ledger.0.lock().pruned_height = 6;
     harness.pay_text(&text).await;
     assert_eq!(read_cell(&harness, "wulan_reference").unwrap(), "");
     let possible_references = read_cell(&harness, "wulan_possible_references").unwrap();

@@ -243,7 +243,8 @@ async fn results_that_a_spreadsheet_has_made_unreadable_stop_a_related_list() {
 #[tokio::test(start_paused = true)]
 async fn a_killed_run_stops_a_copy_under_another_id() {
     let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
-    harness.ledger.0.lock().faults = [None, None, None, None, Some(Fault::LostRequest)].into();
+    harness.ledger.0.lock().faults =
+        [None, None, None, None, None, Some(Fault::LostRequest)].into();
     timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();
     assert!(harness.pay_text(&add_titles("wages-2", DERIVED)).await.contains(REPEAT_ERROR));
     assert_eq!(harness.pay_text(&text).await, "earlier settled");
@@ -253,7 +254,8 @@ async fn a_killed_run_stops_a_copy_under_another_id() {
 #[tokio::test(start_paused = true)]
 async fn a_copy_with_a_new_id_at_another_path_pays_nothing() {
     let [text, copy] = ["wages", "wages-2"].map(|id| add_titles(id, DERIVED));
-    for (first_keys, copy_keys) in [(&[][..], &[][..]), (&[0], &[0]), (&[0], &[1, 0])] {
+    let keys = [&[][..], &[0], &[1], &[1, 0]];
+    for (first_keys, copy_keys) in keys.into_iter().flat_map(|first| keys.map(|own| (first, own))) {
         let harness = create_terminal(&Harness::new(), first_keys);
         assert_eq!(harness.pay_text(&text).await, "settled settled");
         let (mut other, name) = (create_terminal(&harness, copy_keys), format!("@{START_DATE}"));
@@ -266,12 +268,24 @@ async fn a_copy_with_a_new_id_at_another_path_pays_nothing() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn lists_with_equal_amounts_are_compared_under_the_first_tag_key_of_their_date() {
+    let harness = create_terminal(&Harness::new(), &[0]);
+    harness.pay_text(&add_titles("rent", &DERIVED.replace("wages", "rent"))).await;
+    let result = create_terminal(&harness, &[1, 0]).pay_text(&add_titles("wages", DERIVED)).await;
+    assert_eq!(result, "settled settled");
+    create_terminal(&harness, &[0]).pay_text(&add_titles("wages-2", DERIVED)).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 60);
+}
+
+#[tokio::test(start_paused = true)]
 async fn one_of_two_concurrent_copies_with_different_ids_is_paid() {
     let [text, copy] = ["wages", "wages-2"].map(|id| add_titles(id, DERIVED));
-    let harness = Harness::new();
-    let other = create_terminal(&harness, &[]);
-    tokio::join!(harness.pay_text(&text), other.pay_text(&copy));
-    assert_eq!(harness.ledger.compute_paid_total(), 30);
+    for (first_keys, copy_keys) in [(&[][..], &[][..]), (&[0], &[1]), (&[0], &[1, 0])] {
+        let harness = create_terminal(&Harness::new(), first_keys);
+        let other = create_terminal(&harness, copy_keys);
+        tokio::join!(harness.pay_text(&text), other.pay_text(&copy));
+        assert_eq!(harness.ledger.compute_paid_total(), 30);
+    }
 }
 
 /// Known issue B812: it equals the next day's list of the same standing orders.
@@ -281,6 +295,28 @@ async fn a_copy_with_a_new_id_and_a_new_date_pays_nothing() {
     let harness = Harness::new();
     assert_eq!(harness.pay_text(&add_titles("wages", DERIVED)).await, "settled settled");
     harness.pay_text(&add_titles("wages-2", DERIVED).replace(START_DATE, "2027-01-09")).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 30, "the copy paid its rows again");
+}
+
+/// Known issue B812: it equals another list of that day, with one equal payment.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy paid a row again")]
+async fn an_edited_copy_with_a_new_id_at_another_path_pays_no_row_again() {
+    let harness = Harness::new();
+    assert_eq!(harness.pay_text(&add_titles("wages", DERIVED)).await, "settled settled");
+    let copy = add_titles("wages-2", &DERIVED.replace(",20,", ",1,"));
+    create_terminal(&harness, &[]).pay_text(&copy).await;
+    assert!(harness.ledger.compute_paid_total() <= 31, "the copy paid a row again");
+}
+
+/// Known issue B812: it equals next month's list of the same standing orders.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy paid its rows again")]
+async fn a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path() {
+    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+    assert_eq!(harness.pay_text(&text).await, "settled settled");
+    advance_days(&harness, 31).await;
+    create_terminal(&harness, &[]).pay_text(&text.replace(START_DATE, "2027-02-10")).await;
     assert_eq!(harness.ledger.compute_paid_total(), 30, "the copy paid its rows again");
 }
 
