@@ -8,8 +8,9 @@ import socket
 import ssl
 
 import pytest
-from hub import run_gateway_process
+from hub import Hub, run_gateway_process
 from identities import write_identity
+from iso_messages import format_pacs_008
 from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
 
 CALL = b"GET /openapi.yaml HTTP/1.1\r\nHost: wulan\r\nConnection: close\r\n\r\n"
@@ -113,3 +114,9 @@ def test_a_session_is_not_resumed(network, tmp_path):
                 assert tls.recv(12) == b"HTTP/1.1 200"
                 assert not tls.session_reused
                 session = tls.session
+
+
+def test_a_hangup_does_not_end_a_gateway_without_tls(network):
+    with run_gateway_process(network) as (address, gateway):
+        gateway.send_signal(signal.SIGHUP)
+        assert Hub(f"http:{address}").read_statuses(format_pacs_008((2712, "1"))) == ["ACSC"]

@@ -249,6 +249,7 @@ UNDERLYING = f"<UndrlygCstmrCdtTrf>{format_parties(OTHER_BANK, OTHER_BANK)}</Und
 INSTRUCTING_AGENT = format_agent("InstgAgt", SENDER)
 SECOND_HEADER = "</GrpHdr><GrpHdr><DbtrAgt/><CdtrAgt/></GrpHdr>"
 SUPPLEMENT = "<SplmtryData><Envlp><{0}>1</{0}></Envlp></SplmtryData>"
+QUOTED_AMOUNT = f"<SplmtryData><Envlp>{AMOUNT.format('IntrBkSttlmAmt')}</Envlp></SplmtryData>"
 UNKNOWN_AGENT = format_agent("DbtrAgt", SENDER).replace(BICS[SENDER], "ZZZZDEFFXXX")
 
 
@@ -275,6 +276,7 @@ def format_chain(payer, payee):
         (8, "return", {"</OrgnlTxRef>": "</OrgnlTxRef>" + SUPPLEMENT.format("OrgnlTxId")}),
         (9, "bank payment", format_debtor_edits(format_agent("DbtrAgt", SENDER))),
         (10, "bank payment", {"</Cdtr>": "</Cdtr>" + UNDERLYING}),
+        (11, "return", {"</OrgnlTxRef>": "</OrgnlTxRef>" + QUOTED_AMOUNT}),
     ],
 )
 def test_a_valid_message_is_passed_on(network, number, kind, edits):
@@ -295,6 +297,12 @@ def test_a_valid_message_is_passed_on(network, number, kind, edits):
 )
 def test_a_message_whose_first_sender_is_another_bank_is_substituted(network, number, kind, edits):
     assert read_content(network, kind, create_uetr(8_000 + number), edits) == "substitute"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1042")
+def test_a_return_that_quotes_another_amount_is_passed_on(network):
+    edits = {"</OrgnlTxRef>": "</OrgnlTxRef>" + QUOTED_AMOUNT.replace("0.01", "9")}
+    assert read_content(network, "return", create_uetr(8_100), edits) == "message"
 
 
 @pytest.mark.parametrize(
@@ -334,14 +342,39 @@ def test_a_quiet_gateway_follows_the_directory_in_events_and_payments(network, t
     assert (network.read_credit("3-7"), event.get("content")) == (100, "substitute")
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="B1044")
-def test_a_message_outlasts_a_move_of_its_senders_bic(network, tmp_path):
-    bic, uetr = "FFFFDEFFXXX", create_uetr(9_002)
-    network.submit_proposal(tmp_path, "agents", "--set", f"{bic}={SENDER}-8")
+def send_payment(network, number, bic):
+    uetr = create_uetr(number)
     document = format_document("payment", uetr).replace(BICS[SENDER], bic)
     send_documents(network, "payment", {uetr: document})
-    (tmp_path / "later").mkdir()
-    network.submit_proposal(tmp_path / "later", "agents", "--set", f"{bic}=3-8")
-    time.sleep(DIRECTORY_DELAY_S + 2)
-    events = Hub(network.gateway_urls[RECEIVER]).stream_events()
-    assert next(own for own in events if own.get("reference") == uetr).get("content") == "message"
+    return uetr
+
+
+def find_content(url, uetr):
+    events = Hub(url).stream_events()
+    return next(own for own in events if own.get("reference") == uetr).get("content")
+
+
+@pytest.fixture(scope="module")
+def moved_uetrs(network, tmp_path_factory):
+    """The payments under a BIC before and after it moves from their sender to another bank."""
+    bic, uetrs = "FFFFDEFFXXX", []
+    for number, bank in enumerate((SENDER, 3), 9_002):
+        directory = tmp_path_factory.mktemp("move")
+        network.submit_proposal(directory, "agents", "--set", f"{bic}={bank}-8")
+        time.sleep(DIRECTORY_DELAY_S + 2)
+        uetrs.append(send_payment(network, number, bic))
+        if bank == SENDER:
+            # A loaded machine may delay the gateway's next read until after the move.
+            time.sleep(DIRECTORY_DELAY_S)
+    return uetrs
+
+
+def test_a_message_outlasts_a_move_of_its_senders_bic(network, moved_uetrs):
+    url = network.gateway_urls[RECEIVER]
+    assert [find_content(url, uetr) for uetr in moved_uetrs] == ["message", "substitute"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1044")
+def test_a_new_gateway_passes_on_a_message_whose_senders_bic_has_moved(network, moved_uetrs):
+    with run_gateway(network, bank=RECEIVER) as url:
+        assert find_content(url, moved_uetrs[0]) == "message"

@@ -11,7 +11,9 @@ use tokio::time::timeout;
 use wulan_client::{Client, ClientError, Cluster};
 use wulan_payment_file::iso20022::{AccountMap, MessageRules};
 use wulan_payment_file::{ClusterLedger, RunError};
-use wulan_types::{AccountId, AgentId, BankId, EntryPosition, PageScope};
+use wulan_types::{AccountId, AgentId, BankId, EntryPosition, Micros, PageScope};
+
+use crate::former_agents::FormerAgents;
 
 /// Older settings are still used, while they are read again in the background.
 const REFRESH_AGE: Duration = Duration::from_secs(2);
@@ -39,8 +41,20 @@ pub(crate) struct Settings {
     pub account_map: AccountMap,
     /// The first identifier of each account in the directory.
     pub agents: HashMap<AccountId, AgentId>,
+    former_agents: FormerAgents,
     /// When the read began.
     read_at: Instant,
+    /// The Unix time at which they reach [`CURRENT_AGE`].
+    current_until: Micros,
+}
+
+impl Settings {
+    /// Returns the map of `time`, if an identifier of `bank` has moved since and this process saw that.
+    pub fn find_former_map(&self, bank: BankId, time: Micros) -> Option<AccountMap> {
+        let directory =
+            self.former_agents.restore_entries(self.account_map.get_directory(), bank, time)?;
+        Some(self.account_map.clone().with_directory(directory.into()))
+    }
 }
 
 pub(crate) struct Terminal {
@@ -109,6 +123,14 @@ impl Terminal {
         Ok(())
     }
 
+    /// Refreshes the settings without any call, so that the time of a move of an identifier is known.
+    pub async fn follow_settings(self: &Arc<Self>) -> ! {
+        loop {
+            self.find_current_settings();
+            tokio::time::sleep(RETRY_DELAY).await;
+        }
+    }
+
     fn get_latest_settings(&self) -> Option<Arc<Settings>> {
         self.settings.read().clone()
     }
@@ -153,6 +175,7 @@ impl Terminal {
 
     async fn refresh_settings(&self) -> Result<Arc<Settings>, RunError> {
         let (ledger, read_at) = (&self.ledgers[0], Instant::now());
+        let current_until = wulan_node::get_unix_time() + CURRENT_AGE.as_micros() as Micros;
         let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
         // `/health` compares the result with the reading keys.
         let refresh_keys = async { Ok(ledger.client.refresh_key_directory().await?) };
@@ -169,8 +192,24 @@ impl Terminal {
             .rev()
             .map(|(agent, &account)| (account, agent.clone()))
             .collect();
+        let former_agents = self.get_latest_settings().map_or_else(Default::default, |previous| {
+            let mut agents = previous.former_agents.clone();
+            agents.add_moves(
+                previous.account_map.get_directory(),
+                &directory,
+                previous.current_until,
+            );
+            agents
+        });
         let account_map = self.options.account_map.clone().with_directory(directory);
-        let settings = Arc::new(Settings { rules, account_map, agents, read_at });
+        let settings = Arc::new(Settings {
+            rules,
+            account_map,
+            agents,
+            former_agents,
+            read_at,
+            current_until,
+        });
         Ok(self.settings.write().insert(settings).clone())
     }
 }

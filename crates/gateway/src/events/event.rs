@@ -151,10 +151,15 @@ impl EventWriter<'_> {
         sender: BankId,
         remittance: Option<&Remittance>,
     ) {
+        let has_own_sender = |document: &Document| {
+            !document.has_other_payer(sender, &self.settings.account_map)
+                || (self.settings.find_former_map(sender, row.ledger_time))
+                    .is_some_and(|map| !document.has_other_payer(sender, &map))
+        };
         let document = (remittance.and_then(Remittance::get_text))
             .and_then(|text| Document::parse_remittance(text).ok())
             .filter(|own| own.is_message_of(&row.entry.operation, self.settings.rules.currency))
-            .filter(|own| !own.has_other_payer(sender, &self.settings.account_map));
+            .filter(has_own_sender);
         let readable = remittance.filter(|own| !own.is_encrypted());
         let content = match (&document, readable) {
             (Some(_), _) => "message",

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, ensure};
 use axum::http::header;
 use axum::routing::{get, post};
 use axum::{Router, middleware};
+use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use wulan_node::{
     HttpServer, TerminationSignals, bind_listener, create_tls_acceptor, raise_file_limit,
@@ -55,6 +56,8 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
     let ListenerOptions { address, tls_files, max_transactions } = listener;
     let has_tls = tls_files.is_some();
     ensure!(has_tls || address.ip().is_loopback(), "{address} is not on loopback, so it needs TLS");
+    // A reload must not end a gateway that has no TLS files.
+    let _hangups = signal(SignalKind::hangup())?;
     let acceptor = tls_files.map(|files| {
         watch_acceptor(move |is_reload| {
             create_tls_acceptor(
@@ -99,6 +102,7 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
     let result = tokio::select! {
         () = signals.wait_for_signal() => Ok(()),
         Err(error) = terminal.check_keys() => Err(error),
+        never = terminal.follow_settings() => never,
     };
     // A second signal ends the process at once.
     drop(signals);

@@ -12,7 +12,9 @@ use super::agents::{Agent, find_agent_account, find_unresolved_agent, has_other_
 use super::content::{compute_content_tag, format_remittance};
 use super::elements::check_elements;
 use super::kind::MessageKind;
-use super::named_elements::{CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS};
+use super::named_elements::{
+    CheckedPaths, FIRST_RETURN_AGENT_PATH, ORIGINAL_AMOUNT_PATHS, get_name,
+};
 use super::record::{Attributes, Record};
 use super::references::{TransactionIds, parse_reference, read_ids};
 use super::terms::parse_date;
@@ -140,7 +142,7 @@ impl Document {
         let has_reference = |transfer: &ReferencedTransfer| {
             parse_reference(*kind, header, transaction).is_ok_and(|own| own == transfer.reference)
         };
-        if !self.is_unambiguous() {
+        if !self.is_unambiguous(operation, currency) {
             return false;
         } else if let Some(recall) = operation.get_recall() {
             return match recall.kind {
@@ -182,11 +184,28 @@ impl Document {
     }
 
     /// Returns whether another XML reader finds the same values, and no element that changes their meaning.
-    fn is_unambiguous(&self) -> bool {
+    fn is_unambiguous(&self, operation: &Operation, currency: Currency) -> bool {
         let Self { kind, header, preamble, transaction, .. } = self;
         let records = Vec::from_iter([header].into_iter().chain(preamble).chain([transaction]));
         let is_payment = kind.is_transfer() || *kind == MessageKind::Return;
-        CheckedPaths::new(*kind, transaction).has_unique_elements(*kind, &records)
+        // A return may quote its original in supplementary data.
+        let has_ledger_value = |record: &Record, path: &str| {
+            let Some(credit_return) = operation.get_return() else { return false };
+            let expected = match get_name(path) {
+                "OrgnlIntrBkSttlmAmt" | "IntrBkSttlmAmt" => {
+                    let amount = record.find_amount(path, currency);
+                    return amount
+                        .is_ok_and(|own| own == Some(credit_return.get_original_amount()));
+                }
+                "OrgnlUETR" | "OrgnlTxId" => {
+                    credit_return.original.entry.operation.get_reference().map(ToString::to_string)
+                }
+                "OrgnlClrSysRef" => Some(credit_return.get_original_position().to_string()),
+                _ => None,
+            };
+            expected.is_some_and(|own| record.find_text(path).is_ok_and(|text| text == Some(&own)))
+        };
+        CheckedPaths::new(*kind, transaction).has_unique_elements(*kind, &records, has_ledger_value)
             && !(is_payment && [header, transaction].iter().any(|own| check_elements(own).is_err()))
     }
 

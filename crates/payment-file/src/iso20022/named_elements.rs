@@ -23,7 +23,7 @@ pub(super) struct CheckedPaths {
     values: Vec<&'static str>,
 }
 
-fn get_name(path: &str) -> &str {
+pub(super) fn get_name(path: &str) -> &str {
     path.rsplit('/').next().unwrap_or(path)
 }
 
@@ -62,7 +62,13 @@ impl CheckedPaths {
 
     /// Returns whether each checked value is one leaf, and a search of `records` by name finds only
     /// checked elements first. `records` are those of a document, from its header to its transaction.
-    pub fn has_unique_elements(&self, kind: MessageKind, records: &[&Record]) -> bool {
+    /// An element of a nested message may come first if it `has_ledger_value`.
+    pub fn has_unique_elements(
+        &self,
+        kind: MessageKind,
+        records: &[&Record],
+        has_ledger_value: impl Fn(&Record, &str) -> bool,
+    ) -> bool {
         let layout = kind.get_layout();
         // The delivered document omits a second header, so its elements must not count.
         if records.iter().filter(|own| own.name == layout.header).count() > 1 {
@@ -103,7 +109,7 @@ impl CheckedPaths {
                         "OrgnlTxId" => found_names.contains(&"OrgnlUETR"),
                         _ => false,
                     };
-                    if !is_underlying_agent && !is_unused_id {
+                    if !is_underlying_agent && !is_unused_id && !has_ledger_value(record, path) {
                         return false;
                     }
                     nested_names.push(name);
