@@ -342,3 +342,20 @@ K16's fix had also shifted the six plans without coverage marks. All six pass, a
 | Seed 5206361, which corrected only a check | No | None of 70 other seeds needed that correction. One found [B2500](bugs/b2500-first-attestation-hides-a-gap.md). |
 
 The earlier forms still run.
+
+## Tests of returns and lists changed between 555aa2a9 and ea04f8cb
+
+A model that had written none of these changes read each of them.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_a_return_debits_no_transfer_without_a_reference_…` (B1073) | Expects `RJCT NOOR` instead of `PDNG`, for three ids, and also runs them as files | As strict on the debit. The position's entry is the evidence for the rejection. But nothing checked that it is final. New: the corrected return under the same `RtrId` is not paid |
+| `test_a_return_may_state_its_own_id_for_a_transfer_without_a_reference` (B1037) | No longer expected to fail, but its return gained the original amount | Narrower: its first input now gets `RJCT`, which B1073 records as a cost, and its test covers |
+| `test_a_return_may_state_its_own_transaction_id_…` | Lost the case of a transfer without a reference | Sound: that case is the previous row's test |
+| `test_a_return_that_settled_under_another_name_…` | `ACSC` instead of `PDNG RC01`, and more names | Stricter. A return that was never sent must still be `PDNG` |
+| `test_an_enquiry_by_a_transaction_id_…` | A rejected payment is `PDNG` if only its message is named | Sound: the ledger has no message of it. A new case without one still requires `RJCT` |
+| The tests of B814, B1007, B1035 and B1091, and `test_a_date_tells_two_credits_apart` | Expected failures became tests, or gained cases | Stricter |
+| `list_vectors.rs` (B812) | Skips the new claim | As strict: no expected line changed |
+| `an_expired_list_shows_no_reference_…`, `an_expired_list_is_not_paid_…`, and the two tests of a killed run (B812) | The pruned height or the faulty request is one later | As strict: the same rows are pruned or lost |
+| `nothing_is_sent_after_an_interrupt_…` (B812) | None, but the claim moved its interrupt from the first row's signature to the declaration's | **Weaker.** Restored, with the same 1.5 s after the interrupt. It now asserts which requests preceded it |
+| `an_interrupt_ends_the_wait_for_a_declaration` (B812) | None, but its lost request became the claim | **Weaker.** It now loses each request before the rows in turn |

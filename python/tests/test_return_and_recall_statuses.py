@@ -205,6 +205,8 @@ def test_a_return_debits_no_transfer_without_a_reference_for_another_credit(
     for ids in originals:
         result = run_return_file(network, tmp_path / "return.xml", ids, "R108", exit_code=1)
         assert "does not match" in result["error"]
+    corrected = format_return(format_ids(position=position), return_id="R100")
+    assert hubs[1].read_statuses(format_returns(corrected))[0].startswith("RJCT")
     assert network.read_credit("0-5") == credit
     valid = format_return(format_ids(position=position), return_id="R109")
     assert read_final_statuses(hubs[1], format_returns(valid)) == ["ACSC"]
