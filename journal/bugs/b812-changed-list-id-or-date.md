@@ -12,7 +12,7 @@
   - Before that, it declares its tag key under a plain hash of its accounts and amounts, which the replicas see anyway. All such lists of the date then use that key for the claim, and a terminal that lacks it stops.
 - **Wrong first guesses:** A plain refusal was worse than 0.5.0, whose redated copy at least renewed the records: a scheduled rerun would have paid once the first date had expired. So the refusal is recorded, as a declaration under a derived id.
   An id that hashed the added rows let two versions of one added row both settle. All files of added rows now share one id.
-- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A list without references takes a third query, and two more requests and records. Two such lists with the same payments and date need the option, even if the first was rejected.
+- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A list without references takes a third query, and one more request and record, or two under encryption. Two such lists with the same payments and date need the option, even if the first was rejected.
 - **What no fix can stop:** Each remaining copy is, byte for byte and with the same ledger and files, a list that 0.5.0 pays and its user wants paid. A check can only refuse both. Each has an expected failure.
 
   | The copy has | It equals | Test |
@@ -20,6 +20,9 @@
   | A new id and a new date | The next list of the same standing orders | `a_copy_with_a_new_id_and_a_new_date_pays_nothing` |
   | A new date after the lifetime, and no results | Next month's list under that name. Once the history is pruned, nothing of the first run is left to compare. | `a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path` |
   | A new id and an edit, and no results | Another list of the day with one equal payment, such as a fee | `an_edited_copy_with_a_new_id_at_another_path_pays_no_row_again` |
+
+  On the day of `require-encryption`, a lookup of the plain claim would let replicas test guesses of the remittances. Treating plaintext as another tag key was tried, and refused a valid list in `test_retries_settle_once_under_any_keys_…`.
+  `a_copy_with_a_new_id_pays_nothing_on_the_day_of_encryption` is expected to fail.
 
   Refusing both would need a statement of the accounts before every first run, as in [B1806](b1806-rejected-copy-pays-again.md). Recurring lists would then always run with the option, which would stop no copy of them.
 - **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.

@@ -7,7 +7,7 @@
 use anyhow::anyhow;
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, ContentTag, Date, Digest, ListDeclaration, PaymentStatus, StatusSubject, hash_value,
+    ContentTag, Date, Digest, ListDeclaration, PaymentStatus, StatusSubject, hash_value,
 };
 
 use super::Ledger;
@@ -33,7 +33,7 @@ pub(crate) fn describe_equal_list(date: Date) -> anyhow::Error {
 
 pub(crate) fn describe_other_key(date: Date) -> anyhow::Error {
     anyhow!(
-        "another list of {date} with the same accounts and amounts has run under a key that tag.key lacks, or before encryption. To continue that list, restore its id and its key. Only if all rows are further payments, pass --repeat-list \"@{date}\""
+        "another list of {date} with the same accounts and amounts has run under a key that tag.key lacks. To continue that list, restore its id and its key. Only if all rows are further payments, pass --repeat-list \"@{date}\""
     )
 }
 
@@ -46,17 +46,6 @@ fn hash_payments(list: &PaymentList, hash_payment: impl Fn(&Payment) -> Digest) 
     let mut digests = Vec::from_iter(list.rows.iter().map(|row| hash_payment(&row.payment)));
     digests.sort_unstable();
     hash_value("list-payments", &digests)
-}
-
-/// Hashes `digest` with each tag key, or returns one plain hash if the cluster does not encrypt.
-async fn list_keyed_digests(
-    ledger: &impl Ledger,
-    bank: BankId,
-    digest: Digest,
-) -> Result<Vec<Digest>, ClientError> {
-    let secrets = ledger.derive_list_secrets(bank, digest).await?;
-    let values = secrets.iter().map(|own| own.0).chain(secrets.is_empty().then_some(digest.0));
-    Ok(values.map(|own| hash_value("payment-claim", &own)).collect())
 }
 
 pub(super) async fn read_payment_claim(
@@ -74,28 +63,32 @@ pub(super) async fn read_payment_claim(
         hash_value("list-payment", &(from, to, amount, &*normalize_text(remittance)))
     });
     let (bank, ListDeclaration { list_id, date, rows }) = (list.get_bank(), &identity.declaration);
-    let (key_digests, mut claims) =
-        (list_keyed_digests(ledger, bank, public_digest).await?, Vec::new());
-    for (key_digest, claim_id) in
-        key_digests.into_iter().zip(list_keyed_digests(ledger, bank, digest).await?)
-    {
-        for (list_id, digest) in [(public_digest, key_digest), (claim_id, *list_id)] {
-            let claim =
-                ListDeclaration { list_id, date: *date, rows: ContentTag { digest, ..*rows } };
-            claims.push(ledger.encrypt_declaration(bank, claim).await?);
-        }
+    let key_secrets = ledger.derive_list_secrets(bank, public_digest).await?;
+    let secrets = ledger.derive_list_secrets(bank, digest).await?;
+    let create_content = |secret: [u8; 32]| (hash_value("payment-claim", &secret), *list_id);
+    // Each tag key has a claim of the key, and then one of the payments.
+    let mut contents = Vec::from_iter(key_secrets.iter().zip(&secrets).flat_map(|(key, own)| {
+        [(public_digest, hash_value("key-claim", &key.0)), create_content(own.0)]
+    }));
+    let key_claim_count = usize::from(!contents.is_empty());
+    contents.extend(contents.is_empty().then(|| create_content(digest.0)));
+    let mut claims = Vec::new();
+    for (list_id, digest) in contents {
+        let claim = ListDeclaration { list_id, date: *date, rows: ContentTag { digest, ..*rows } };
+        claims.push(ledger.encrypt_declaration(bank, claim).await?);
     }
     let subjects = Vec::from_iter(claims.iter().cloned().map(StatusSubject::List));
     let statuses = ledger.read_statuses(subjects.into_iter(), 0).await?;
     let is_of_other = |status: &PaymentStatus| {
         matches!(status, PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable)
     };
-    // Each tag key has a claim of the key, and one of the payments.
-    let mut pairs = claims.chunks(2).zip(statuses.chunks(2));
-    let Some((claims, statuses)) = pairs.find(|(_, own)| !is_of_other(&own[0])) else {
+    let mut groups = claims.chunks(key_claim_count + 1).zip(statuses.chunks(key_claim_count + 1));
+    let Some((claims, statuses)) =
+        groups.find(|(_, own)| !own[..key_claim_count].iter().any(is_of_other))
+    else {
         return Ok(PaymentClaim::OtherKey);
     };
-    if is_of_other(&statuses[1]) {
+    if is_of_other(&statuses[key_claim_count]) {
         return Ok(PaymentClaim::OtherList);
     }
     let missing = claims.iter().zip(statuses).filter(|&(_, &own)| own == PaymentStatus::Unused);

@@ -23,7 +23,9 @@ async fn describe_run(table: &str, tag_generations: &[u16]) -> String {
     };
     let state = harness.ledger.0.lock();
     // Release 0.5.0 has no claims and no start marker, which precede the declaration.
-    let entries = state.list_entries().skip(if table == DERIVED { 3 } else { 1 });
+    let claim_count =
+        if table == DERIVED { 1 + usize::from(!tag_generations.is_empty()) } else { 0 };
+    let entries = state.list_entries().skip(claim_count + 1);
     let mut lines = Vec::from_iter(entries.map(|(.., own)| describe_operation(&own.operation)));
     lines.sort();
     lines.dedup();

@@ -137,7 +137,7 @@ async fn an_expired_list_is_not_paid_and_keeps_its_earlier_results() {
     harness.ledger.0.lock().set_frozen(2, true);
     assert_eq!(harness.pay_text(&text).await, "earlier unknown_account");
     assert_eq!(harness.read_output("results.1.csv"), None);
-    harness.ledger.0.lock().pruned_height = 6;
+    harness.ledger.0.lock().pruned_height = 5;
     assert_eq!(harness.pay_text(&text).await, "unknown:payment_expired unknown:payment_expired");
     assert_eq!(
         (harness.read_output("results.1.csv"), harness.read_output("unpaid.csv")),
@@ -176,7 +176,7 @@ async fn a_killed_run_leaves_no_stale_results_and_a_rerun_completes_it() {
     let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
     harness.pay_text(&add_titles("earlier", &REFERENCED.replace(",10,", ",11,"))).await;
     harness.ledger.0.lock().faults =
-        [None, None, None, None, Some(Fault::LostReceipt), Some(Fault::LostRequest)].into();
+        [None, None, None, Some(Fault::LostReceipt), Some(Fault::LostRequest)].into();
     timeout(Duration::from_secs(1), harness.pay_text(&text)).await.unwrap_err();
     assert_eq!(harness.read_output("results.csv"), None);
     fs::write(harness.get_path("input.results.csv"), "damaged").unwrap();
@@ -185,8 +185,8 @@ async fn a_killed_run_leaves_no_stale_results_and_a_rerun_completes_it() {
 
 #[tokio::test(start_paused = true)]
 async fn an_interrupt_ends_the_wait_for_a_declaration() {
-    // The two claims and the start marker precede it.
-    for request_index in 0..4 {
+    // The claim of the payments and the start marker precede it.
+    for request_index in 0..3 {
         let harness = Harness::new();
         harness.ledger.0.lock().faults =
             [vec![None; request_index], vec![Some(Fault::LostRequest)]].concat().into();

@@ -15,11 +15,11 @@ fn format_list(row_count: usize) -> String {
 async fn nothing_is_sent_after_an_interrupt_however_slow_the_signer_is() {
     let harness = Harness::new();
     harness.ledger.0.lock().signing_delay = Duration::from_secs(1);
-    // The fourth signature is that of the declaration, so the interrupt falls into the first row's.
-    let (started_at, interrupt) = (Instant::now(), sleep(Duration::from_millis(4_700)));
+    // The third signature is that of the declaration, so the interrupt falls into the first row's.
+    let (started_at, interrupt) = (Instant::now(), sleep(Duration::from_millis(3_700)));
     let report = harness.run_text(&format_list(100), interrupt).await.unwrap();
-    assert!(started_at.elapsed() < Duration::from_millis(6_200));
-    assert_eq!(harness.ledger.0.lock().entries.len(), 4);
+    assert!(started_at.elapsed() < Duration::from_millis(5_200));
+    assert_eq!(harness.ledger.0.lock().entries.len(), 3);
     assert_eq!(RowCounts::from_results(&report.results).not_sent, 100);
     assert_eq!(harness.ledger.compute_paid_total(), 0);
 }
