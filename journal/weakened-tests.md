@@ -339,7 +339,7 @@ K16's fix had also shifted the six plans without coverage marks. All six pass, a
 | Seed 6100114 | Yes | It requires a mark |
 | Seed 5202695 | No | Another seed of its faults does, and requires a mark |
 | `crash-between-renames-of-a-pair` | No | Another seed and instant of the crash does, and requires a mark |
-| Seed 5206361, which corrected only a check | No | None of 70 other seeds needed that correction. One found [B2500](bugs/b2500-first-attestation-hides-a-gap.md). |
+| Seed 5206361, which corrected only a check | No | None of 75 other seeds needed that correction. One found [B2500](bugs/b2500-first-attestation-hides-a-gap.md). |
 
 The earlier forms still run.
 

@@ -7,13 +7,16 @@ use std::sync::Arc;
 use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, BarredBank, CompactRequest, Day, Digest, Entry, EntryPosition,
-    Genesis, Height, Lifetime, Micros, Operation, Outcome, PageScope, Parameters, Participants,
-    ProtocolRules, PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
+    Genesis, Height, Lifetime, Micros, Outcome, PageScope, Parameters, Participants, ProtocolRules,
+    PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
 use crate::checkpoint::CheckpointKey;
 use crate::duplicates::{DuplicateTable, Execution, get_fingerprint};
+use crate::generation_budget::{
+    GenerationBudget, MAX_GENERATED_ENTRIES, REPORT_WEIGHT, count_generated_entries,
+};
 use crate::paged_array::PAGE_LENGTH;
 use crate::references::{
     ClaimDigests, PrefetchedBatch, ReferenceEviction, ReferenceExtents, ReferencePrefetch,
@@ -26,21 +29,6 @@ use crate::{BalanceCheckpoint, CommittedView};
 const PREFETCH_LENGTH: usize = 32;
 /// How long before its creation a request may execute: 1 s for its clock, and 1 s for ledger time's lag.
 pub const MAX_BACKDATING: Micros = 2 * wulan_types::SECOND;
-
-/// Bounds the entries that a block's timeouts and requests generate, since peers get each one whole.
-/// Further requests that could generate any are refused as `Busy`.
-pub const MAX_GENERATED_ENTRIES: usize = 24_576;
-/// A report is as large as this many resolutions.
-const REPORT_WEIGHT: usize = 3;
-
-/// Returns the most that `operation` counts towards [`MAX_GENERATED_ENTRIES`].
-fn count_generated_entries(operation: &Operation) -> usize {
-    match operation {
-        Operation::AnswerReservations(answers) => answers.len().min(wulan_types::MAX_ANSWERS),
-        Operation::ReadLiquidity { .. } => REPORT_WEIGHT,
-        _ => 0,
-    }
-}
 
 /// The result of one block.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -203,13 +191,13 @@ impl Ledger {
         let mut entries = Vec::with_capacity(requests.len());
         let mut refusals = Vec::new();
         self.state.time_out_reservations(height, &mut entries);
-        let mut generation_budget = MAX_GENERATED_ENTRIES - entries.len();
+        let mut generation_budget = self.create_generation_budget(entries.len(), requests);
         for (index, &(request, digests)) in requests.iter().enumerate() {
             if index % PREFETCH_LENGTH == 0 {
                 self.prefetch_state(&requests[index..requests.len().min(index + PREFETCH_LENGTH)]);
             }
             let position = EntryPosition { height, index: entries.len() as u32 };
-            match self.execute_request(position, request, digests, generation_budget) {
+            match self.execute_request(position, request, digests, &generation_budget) {
                 Ok(Some(outcome)) => {
                     entries.push(Entry::new(request, outcome));
                     // An entry has two cache lines.
@@ -222,9 +210,11 @@ impl Ledger {
                     let generated = &mut self.state.generated_entries;
                     if let Some(first) = generated.first() {
                         let is_report = first.get_liquidity_report().is_some();
-                        generation_budget -=
-                            if is_report { REPORT_WEIGHT } else { generated.len() };
+                        let entry_count = if is_report { REPORT_WEIGHT } else { generated.len() };
                         entries.append(generated);
+                        if let Some(bank) = self.get_owner(&request.id.terminal) {
+                            generation_budget.charge_entries(bank, entry_count);
+                        }
                     }
                 }
                 Ok(None) => {}
@@ -270,6 +260,19 @@ impl Ledger {
         })
     }
 
+    fn create_generation_budget(
+        &self,
+        timeout_count: usize,
+        requests: &[(&CompactRequest, Option<ClaimDigests>)],
+    ) -> GenerationBudget {
+        let requests = if self.state.rules.shares_generated_entries { requests } else { &[] };
+        let demands = requests.iter().filter_map(|(request, _)| {
+            let count = Some(count_generated_entries(&request.operation)).filter(|&own| own > 0)?;
+            Some((self.get_owner(&request.id.terminal)?, count))
+        });
+        GenerationBudget::new(MAX_GENERATED_ENTRIES - timeout_count, demands)
+    }
+
     /// Reads what `requests` will need in short independent loops, so that cache misses overlap.
     fn prefetch_state(&self, requests: &[(&CompactRequest, Option<ClaimDigests>)]) {
         requests.iter().for_each(|(request, _)| prefetch_operation(&request.operation));
@@ -293,7 +296,7 @@ impl Ledger {
         position: EntryPosition,
         request: &CompactRequest,
         digests: Option<ClaimDigests>,
-        generation_budget: usize,
+        generation_budget: &GenerationBudget,
     ) -> Result<Option<Outcome>, Refusal> {
         let (key_row, authority) = match self.classify_request(request)? {
             IdStatus::Unused { key_row, authority } => (key_row, authority),
@@ -314,7 +317,9 @@ impl Ledger {
         }
         // A refusal leaves the id unused, so the client can encrypt the payment again.
         self.state.totals.key_directory.check_omitted_payee(&request.operation)?;
-        if count_generated_entries(&request.operation) > generation_budget {
+        if !generation_budget
+            .permits_entries(authority.bank, count_generated_entries(&request.operation))
+        {
             return Err(Refusal::Busy);
         }
         let (height, fingerprint) = (position.height, get_fingerprint(&request.digest));

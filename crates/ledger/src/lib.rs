@@ -14,6 +14,7 @@ mod duplicates;
 mod encryption;
 mod enrolments;
 mod execution_pages;
+mod generation_budget;
 mod hash_index;
 mod ledger;
 mod limits;
@@ -34,7 +35,8 @@ mod used_approvals;
 
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
-pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING, MAX_GENERATED_ENTRIES};
+pub use generation_budget::MAX_GENERATED_ENTRIES;
+pub use ledger::{Admission, BlockExecution, Ledger, MAX_BACKDATING};
 pub use liquidity::{
     AgentState, CalendarState, MAX_DAILY_FUNDINGS, WatchedRule, has_funding_order,
 };

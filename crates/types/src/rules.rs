@@ -56,6 +56,8 @@ pub struct Rules {
     pub separates_lane_excess: bool,
     /// A lane above its limit may carry only what a correct one needs, and stays closed until it has made up for more.
     pub limits_lane_excess: bool,
+    /// The banks share fairly the entries that a block may generate.
+    pub shares_generated_entries: bool,
     /// The first ledger time needs a terminal's clock, also if all members' clocks agree.
     pub confirms_first_time: bool,
 }
@@ -78,6 +80,7 @@ impl Rules {
             renews_reservations: has_version_6,
             separates_lane_excess: has_version_6,
             limits_lane_excess: has_version_6,
+            shares_generated_entries: has_version_6,
             confirms_first_time: has_version_6,
         }
     }

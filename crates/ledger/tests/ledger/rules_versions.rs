@@ -206,3 +206,31 @@ fn a_bank_can_revoke_an_agent_that_version_5_has_appointed() {
     let revocation = BankAction::RevokeTerminal { terminal: fixture.get_key(ADMIN) };
     assert_eq!(fixture.run_bank_action(0, revocation), Applied, "the agent cannot be revoked");
 }
+
+#[test]
+fn one_banks_liquidity_reads_refuse_no_acceptance_of_another() {
+    const READ_COUNT: usize = wulan_ledger::MAX_GENERATED_ENTRIES / 3;
+    for (version, refused_index) in [(5, READ_COUNT), (6, READ_COUNT - 1)] {
+        let mut fixture = create_fixture();
+        fixture.ledger.set_rules(Rules::from_version(version));
+        let payment = create_payment(5, "A", PaymentTerms::default());
+        let answer = ReservationAnswer::accept(reserve_payment(&mut fixture, &payment));
+        let read = Operation::ReadLiquidity { scope: PageScope::Bank(BankId(0)) };
+        let mut requests = Vec::from_iter(
+            (1..)
+                .take(READ_COUNT)
+                .map(|offset| fixture.sign_request(TERMINAL, fixture.time + offset, read.clone())),
+        );
+        requests.push(fixture.sign_request(
+            PAYEE,
+            fixture.time,
+            Operation::AnswerReservations([answer].into()),
+        ));
+        let refusals = fixture.commit_requests(&requests).refusals;
+        assert_eq!(
+            refusals,
+            [(requests[refused_index].digest, Refusal::Busy)],
+            "version {version}"
+        );
+    }
+}
