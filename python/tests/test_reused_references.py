@@ -22,6 +22,7 @@ from test_originals import (
     format_return,
     format_returns,
     list_events,
+    settle_payment,
 )
 
 # With these lifetimes, bank 0 can reuse a reference after seconds instead of a week.
@@ -144,6 +145,14 @@ def test_a_date_tells_two_credits_apart(hubs):
     assert read_status("2021-06-01") == ["PDNG NOOR"]
     for date, expected in [("2021-01-01", first), ("2022-01-01", second)]:
         assert find_original(hubs, name + format_date(date), date, payee=2) == expected
+
+
+def test_a_late_return_with_a_space_in_its_id_is_rejected(network, hubs):
+    position = settle_payment(hubs, 17, payer=1, payee=0)
+    time.sleep(INSTANT_LIFETIME_S)
+    network.read_credit("0-1")
+    late = format_return(format_ids(position=position), return_id="R 17", payer=1, payee=0)
+    assert hubs[0].read_statuses(format_returns(late)) == ["RJCT TM01"]
 
 
 def test_a_recall_is_not_delivered_again_after_its_record_has_expired(network, hubs):

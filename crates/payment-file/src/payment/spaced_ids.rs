@@ -85,7 +85,10 @@ async fn is_copy(
 ) -> Result<bool, ClientError> {
     let is_payable = row.payment.from != row.payment.to;
     Ok(match status {
-        PaymentStatus::Unused => false,
+        // A late return gets the last two without any record.
+        PaymentStatus::Unused
+        | PaymentStatus::Expired
+        | PaymentStatus::Rejected { position: None, .. } => false,
         PaymentStatus::Rejected { .. } => is_payable,
         // The accounts are no part of the message.
         PaymentStatus::Conflict { position, .. } => {
