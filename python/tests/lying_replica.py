@@ -17,10 +17,11 @@ from cryptography import x509
 from cryptography.hazmat.bindings.openssl.binding import Binding
 from cryptography.hazmat.primitives import serialization
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
-from hub import find_free_port
 
 FFI, OPENSSL = Binding.ffi, Binding().lib
 BUFFER_BYTES = 1 << 16
+# A free port would be an ephemeral one, which a connection can take while the cluster restarts.
+REPLICA_HOST = "127.0.0.2"
 # These numbers are those of docs/wire-format.md.
 QUERY_MESSAGE, REFUSAL_MESSAGE, ANSWER_MESSAGE = 1, 2, 3
 RECEIPTS, ROW_RECEIPT, STATUSES, PAYMENT_RECEIPT = 6, 13, 16, 17
@@ -93,15 +94,15 @@ class LyingReplica:
     """It denies half of the lookups, or answers them with an old, another or an invented answer."""
 
     def __init__(self, home: Path, cluster_id: bytes, seed: int):
-        """The cluster must be stopped, since its replica moves to another port."""
+        """The cluster must be stopped, since its replica moves to another address."""
         self.generator, self.cluster_id = random.Random(seed), cluster_id
         self.lie_counts = collections.Counter()
         # By the number of the kind, and then by the whole kind, the first true answer.
         self.answers = collections.defaultdict(dict)
-        self.context, self.replica_port = create_server_context(home), find_free_port()
-        config, pattern = home / "config.toml", r'(?m)(?<=^client_listen_address = "127.0.0.1:)\d+'
-        self.port = int(re.search(pattern, config.read_text())[0])
-        config.write_text(re.sub(pattern, str(self.replica_port), config.read_text()))
+        self.context, config = create_server_context(home), home / "config.toml"
+        pattern = r'(?m)(?<=^client_listen_address = ")127.0.0.1:(\d+)'
+        self.port = int(re.search(pattern, config.read_text())[1])
+        config.write_text(re.sub(pattern, f"{REPLICA_HOST}:{self.port}", config.read_text()))
 
     def create_lie(self, kind):
         """Return the type of a false reply to `kind`, and its bytes after the digest."""
@@ -148,9 +149,7 @@ class LyingReplica:
             contextlib.suppress(OSError, EOFError, asyncio.CancelledError),
             contextlib.closing(writer),
         ):
-            replies, replica = await asyncio.open_connection(
-                "127.0.0.1", self.replica_port, ssl=context
-            )
+            replies, replica = await asyncio.open_connection(REPLICA_HOST, self.port, ssl=context)
             task = asyncio.create_task(self.relay_replies(replies, terminal, kinds))
             try:
                 await self.relay_messages(terminal, replica, kinds)
