@@ -8,7 +8,7 @@ import uuid
 
 import pytest
 from hub import Hub, prune_history, read_final_statuses, run_hub_cluster
-from iso_messages import format_agent
+from iso_messages import BICS, format_agent
 from local_cluster import wait_until
 from test_originals import (
     ACCEPTANCE,
@@ -22,7 +22,6 @@ from test_originals import (
     format_return,
     format_returns,
     list_events,
-    settle_payment,
 )
 
 # With these lifetimes, bank 0 can reuse a reference after seconds instead of a week.
@@ -147,12 +146,16 @@ def test_a_date_tells_two_credits_apart(hubs):
         assert find_original(hubs, name + format_date(date), date, payee=2) == expected
 
 
-def test_a_late_return_with_a_space_in_its_id_is_rejected(network, hubs):
-    position = settle_payment(hubs, 17, payer=1, payee=0)
+def test_a_late_return_with_a_space_in_its_id_is_rejected(network, hubs, tmp_path):
+    """Bank 3 returns, since a dated record prolongs all later ones of its bank."""
+    network.submit_proposal(tmp_path, "agents", "--set", "DDDDITMMXXX=3-5")
+    client = network.create_client()
+    position = client.submit_request(client.sign_transfer("0-5", "3-5", 100)).receipt.position
     time.sleep(INSTANT_LIFETIME_S)
     network.read_credit("0-1")
-    late = format_return(format_ids(position=position), return_id="R 17", payer=1, payee=0)
-    assert hubs[0].read_statuses(format_returns(late)) == ["RJCT TM01"]
+    late = format_return(format_ids(position="{}:{}".format(*position)), return_id="R 17")
+    message = format_returns(late).replace(BICS[1], "DDDDITMMXXX")
+    assert hubs[3].read_statuses(message) == ["RJCT TM01"]
 
 
 def test_a_recall_is_not_delivered_again_after_its_record_has_expired(network, hubs):
