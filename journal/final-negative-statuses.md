@@ -67,3 +67,8 @@ The command line, Python and the gateway take these from the client. A model tha
 | A feed's row of a two-phase payment | A pruned remittance | That `too_old`, for its own block's query ([B840](bugs/b840-remittance-marked-as-pruned.md)). |
 
 A replica's own HTTP interface relays one replica's refusal, which is no verdict. `None` from `find_credit` and `find_earlier_credit` needs f + 1 replicas, and is final nowhere: the first gives `PDNG`, and the second lets a return pay the only match.
+
+## The seeded test
+
+`test_no_transaction_gets_two_final_statuses` runs an even seed under rules version 5, and an odd one under version 6, where it also drops the instant records early. CI runs two seeds, and `WULAN_STATUS_SEEDS` sets their number.
+Seeds 0 to 11 passed. Release 0.5.0 fails seed 0, with both `ACTC` and `RJCT` for a recall. Only an instant payment that has expired unpaid or unanswered, and the follow-ups of an unpaid one, may stay `PDNG`.
