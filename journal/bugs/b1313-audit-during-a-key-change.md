@@ -9,7 +9,7 @@
 **Fix.** Before that verdict, the audit opens the history again. If that proves the block, it continues from its checkpoint.
 
 **A second cause.** With that fix, three runs of the same load still had the verdict in 4 of 398, 0 of 311 and 0 of 469 audits. A replica syncs a key change before it logs the certificate of the change's block, so for one sync both openings see the change without that block.
-With syncs of 150 ms, 1 of 273 audits doubted block 513 while the stored change was that of block 514. The audit now waits up to 5 s for the block of a stored change.
+With syncs of 150 ms, 1 of 273 audits doubted block 513 while the stored change was that of block 514. The audit now waits up to 5 s for the block of a stored change. With that, none of 1,464 audits of the same script failed.
 
 **What cannot be fixed.** If a replica with a retired key stays behind its change, the verdict is true: a holder of that key could have written the same disk. It ends once the replica runs with its new key.
 

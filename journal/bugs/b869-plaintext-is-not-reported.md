@@ -20,7 +20,7 @@ A bound of 3 s, after which a replica is stale, would refuse a plaintext cluster
 - A rejection at execution must be the same at all members, and under `coded` most have only a shard and the remittance's digest. A signed flag would not help, since nothing binds it to those bytes. For the same reason a faulty owner can hide the payment from the warnings.
 - No check of the named keys gives the regulator the text. A payer that wants to omit it names its key beside a wrong seed, [which only the regulator can notice](b872-invalid-envelope-looks-like-missing-key.md).
 
-**Fixable, and not fixed.** A cut-off replica still admits envelopes for the readers that it knows, so it can miss a new regulator. Refusing those too would refuse the remittances of every cluster in a long stall. The payers' own directories end that after two minutes.
+**Fixable, and not fixed.** A cut-off replica still admits envelopes for the readers that it knows, so it can miss a new regulator. On real processes under `full`, all four members then raised the warning. Refusing those too would refuse the remittances of every cluster in a long stall. The payers' own directories end that after two minutes.
 The audit does not count such payments.
 
 **Cost.** Before encryption is required, a replica that has been stale for 30 s refuses remittances as `not_ready`. Under load, a new regulator raises the warning for the payments that were in flight, which it cannot read.
