@@ -161,6 +161,7 @@ def restructure_document(text, generator):
         *(f"<{name}><X>.</X></{name}>" for name in AGENT_NAMES),
         *(AMOUNT.format(name).replace("0.01", "9") for name in AMOUNT_NAMES),
         *(f"<{name}>{create_uetr(0)}</{name}>" for name in ("UETR", "OrgnlUETR", "RtrId")),
+        *(f"<{name}>1:0</{name}>" for name in ("TxId", "OrgnlTxId", "OrgnlClrSysRef")),
     ]
     for _ in range(generator.randint(1, 3)):
         parents = [own for own in document[0].iter() if len(own)]
@@ -197,11 +198,13 @@ def check_event(event, kind):
     amount = (event.get("amount"), event.get("currency"))
     if "payment" in kind:
         assert read_value("IntrBkSttlmAmt") == amount
-        assert read_value("UETR")[0] == event.get("reference")
+        assert (read_value("UETR") or read_value("TxId"))[0] == event.get("reference")
     elif kind == "return":
         assert read_value("RtrdIntrBkSttlmAmt") == amount
         assert read_value("RtrId")[0] == event.get("reference")
-        assert read_value("OrgnlUETR")[0] == event.get("original-reference")
+        original = read_value("OrgnlUETR") or read_value("OrgnlTxId")
+        assert original[0] == event.get("original-reference")
+        assert read_value("OrgnlClrSysRef") in [None, (event.get("original"), None)]
         # Each return is of its whole credit.
         assert {read_value("OrgnlIntrBkSttlmAmt"), read_value("IntrBkSttlmAmt")} <= {amount, None}
     names = ["InstgAgt", "CdtrAgt" if kind in ("return", "answer") else "DbtrAgt"]
@@ -211,11 +214,16 @@ def check_event(event, kind):
     assert not any(has_bic(name, bank) for name in names for bank in (RECEIVER, OTHER_BANK))
 
 
+@pytest.mark.parametrize("id_name", ["UETR", "TxId"])
 @pytest.mark.parametrize(("seed", "kind"), list(enumerate(KINDS, 11)))
-def test_a_restructured_message_has_the_values_of_the_ledger_or_is_substituted(network, seed, kind):
-    generator, contents = random.Random(seed), set()
-    uetrs = [create_uetr(1_000 * seed + number) for number in range(RESTRUCTURE_COUNT)]
-    documents = {own: restructure_document(format_document(kind, own), generator) for own in uetrs}
+def test_a_restructured_message_has_the_values_of_the_ledger_or_is_substituted(
+    network, seed, kind, id_name
+):
+    generator, contents, documents = random.Random(seed), set(), {}
+    for number in range(1_000 * seed, 1_000 * seed + RESTRUCTURE_COUNT):
+        reference = create_uetr(number) if id_name == "UETR" else f"T{number}"
+        text = format_document(kind, reference).replace("UETR>", f"{id_name}>")
+        documents[reference] = restructure_document(text, generator)
     pending = dict(zip(send_documents(network, kind, documents), documents.values(), strict=True))
     events = Hub(network.gateway_urls[RECEIVER]).stream_events()
     while pending:
