@@ -11,6 +11,8 @@
 **The sender's BIC.** A running gateway now reads the directory every 2 s, also while idle, and remembers each identifier that a bank loses, with the last time at which it took the old entry for current.
 A message of that time or earlier is checked against the old entry. So a late hub gets what a connected one would have got, and a later message under the lost BIC is still a substitute (B861).
 
+That read made `/health` answer 200 for up to 3 s after a stream had stopped at a missing reading key, as a busy gateway always had. `test_an_event_waits_for_the_published_reading_key` failed, and `/health` now reads the keys itself.
+
 **Cost.** A message may name another member on the receiving side. An idle gateway sends three queries every 2 s, as a busy one did. Two gateways can give one event different contents.
 
 **What remains.** A gateway that started after the move delivers a substitute, which has the sender's verified account and the whole document as its text. Passing the document on needs proof that the BIC was the sender's when it paid:

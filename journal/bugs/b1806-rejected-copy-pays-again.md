@@ -11,3 +11,4 @@
   Claims have no remittance, since a replica could test guesses of it. Two runs that claim equal rows at once may both stop.
 - **Limits:** A run of 0.5.0 makes no claim, so its payments count only once they have settled. If the other date expires before the copy's first rerun, it is the case of [B812](b812-changed-list-id-or-date.md).
 - **Test:** `a_rewritten_copy_that_0_5_0_began_pays_no_row_again`, `the_first_list_does_not_pay_a_row_that_0_5_0_paid_in_its_copy`, `two_unpaid_lists_that_run_at_once_pay_only_distinct_rows`, `a_list_whose_other_date_is_pruned_needs_the_option`.
+  Each failed without the comparison or the claims. With the real 0.5.0, three copies are refused and three next lists are finished.

@@ -20,7 +20,7 @@ const REFRESH_AGE: Duration = Duration::from_secs(2);
 /// A message or an event waits for that read if the settings are older, for up to [`REFRESH_TIMEOUT`].
 const CURRENT_AGE: Duration = Duration::from_secs(3);
 /// A short stall must not fail the calls.
-const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
 /// No message is paid, and no event is written, under older settings.
 const MAX_AGE: Duration = Duration::from_secs(15);
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(500);

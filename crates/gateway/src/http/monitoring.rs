@@ -14,6 +14,7 @@ use wulan_types::{LiquidityReport, PageScope};
 
 use super::problem::Problem;
 use super::state::GatewayState;
+use crate::terminal::REFRESH_TIMEOUT;
 
 /// Below the default timeout of a scrape.
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -31,7 +32,10 @@ pub(super) async fn get_health(
     State(state): State<Arc<GatewayState>>,
 ) -> Result<&'static str, Problem> {
     let terminal = &state.terminal;
-    wait_for_read(terminal.read_settings()).await?;
+    // A stream may already have stopped at a key that is newer than the settings.
+    let refresh_keys =
+        timeout(REFRESH_TIMEOUT, terminal.select_ledger().client.refresh_key_directory());
+    tokio::join!(wait_for_read(terminal.read_settings()), refresh_keys).0?;
     let directory = terminal.select_ledger().cluster.get_key_directory();
     let keys = terminal.select_ledger().client.get_remittance_keys();
     keys.check_reading_key(&directory, terminal.get_bank()).map_err(Problem::from_outage)?;
