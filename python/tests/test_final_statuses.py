@@ -295,6 +295,8 @@ def test_an_invalid_payment_does_not_get_the_status_of_an_earlier_use_of_its_id(
         return hubs[0].read_statuses(invalid) == ["RJCT DT01"]
 
     wait_until(is_rejected)
+    copy = format_payment(name).replace("+00:00</Acc", "</Acc")
+    assert hubs[0].read_statuses(copy) == ["ACSC"]
 
 
 def test_different_payments_whose_ids_differ_in_their_spaces_all_settle(hubs):
@@ -303,3 +305,19 @@ def test_different_payments_whose_ids_differ_in_their_spaces_all_settle(hubs):
         name = f"{'MANY27'[: index + 1]} {'MANY27'[index + 1 :]}"
         message = message.replace(f"<UETR>{create_uetr(index)}</UETR>", f"<TxId>{name}</TxId>")
     assert hubs[0].read_statuses(message) == ["ACSC"] * 5
+
+
+def test_other_spaces_are_compared_with_a_terminals_transfer_and_under_a_new_tag_key(network, hubs):
+    def format_payment(name, amount=1):
+        message = format_payment_with_id(name).replace('">1<', f'">{amount}<')
+        return message.replace(format_agent("DbtrAgt", 0), format_agent("DbtrAgt", 2))
+
+    client = network.create_client(2)
+    client.submit_request(client.sign_transfer("2-5", "1-5", 7, reference="KEY28"))
+    for name in ("KEY 28", "KEY29", "KEY 30"):
+        assert hubs[2].read_statuses(format_payment(name)) == ["ACSC"]
+    network.run_command("keygen", "--tag-key", network.directory / "bank-2/tag.key")
+    network.run_command("admin", "publish-keys", key_path=network.directory / "bank-2/admin.key")
+    with run_gateway(network, bank=2) as url:
+        assert Hub(url).read_statuses(format_payment("KEY30")) == ["PDNG NARR"]
+        assert Hub(url).read_statuses(format_payment("KEY 29", amount=2)) == ["ACSC"]

@@ -13,7 +13,7 @@ use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
     AccountId, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
     MAX_STATUS_SUBJECTS, Micros, Operation, PaymentDate, PaymentStatus, Receipt, Refusal,
-    Remittance, Request, ReservationAnswer, StatusSubject,
+    Remittance, Request, ReservationAnswer, StatusSubject, TimeZone,
 };
 
 use super::batcher::Batcher;
@@ -221,6 +221,10 @@ impl Ledger for MessageLedger {
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
         self.select_ledger().read_currency().await
+    }
+
+    async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
+        self.select_ledger().read_time_zone().await
     }
 
     fn read_statuses(

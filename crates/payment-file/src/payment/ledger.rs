@@ -8,7 +8,7 @@ use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     BankId, ContentTag, Currency, Digest, Entry, EntryPosition, Height, ListDeclaration, Operation,
     Outcome, Parameters, PaymentDate, PaymentStatus, Posting, QueryAnswer, QueryKind, Receipt,
-    Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject,
+    Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject, TimeZone,
 };
 
 use super::debits::DebitQuery;
@@ -52,6 +52,10 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     }
 
     fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
+
+    fn read_time_zone(&self) -> impl Future<Output = Result<TimeZone, ClientError>> + Send {
+        async { Ok(TimeZone::default()) }
+    }
 
     /// Returns the statuses that f + 1 replicas state at `min_height` or later.
     fn read_statuses(
@@ -190,6 +194,10 @@ impl Ledger for ClusterLedger {
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
         self.client.read_currency().await
+    }
+
+    async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
+        Ok(self.client.read_reference_rules().await?.time_zone)
     }
 
     fn read_statuses(

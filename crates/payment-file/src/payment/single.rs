@@ -1,7 +1,7 @@
 //! Pays one transaction of a message. An instant one with a UETR is sent without first asking for its status.
 
 use wulan_client::ClientError;
-use wulan_types::{Entry, EntryPosition, Height, PaymentStatus, Rejection};
+use wulan_types::{Entry, EntryPosition, Height, PaymentDate, PaymentStatus, Rejection};
 
 use super::attributes::compare_attributes;
 use super::claims::select_reference;
@@ -71,10 +71,18 @@ async fn is_earlier_use(
     row: &Row,
     (entry, position): &(Entry, EntryPosition),
 ) -> Result<bool, ClientError> {
+    if row.reference.is_uuid() || entry.operation.get_return().is_some() {
+        return Ok(false);
+    }
+    let has_other_date = match (row.terms.date, entry.operation.get_terms().date) {
+        // A copy with a malformed acceptance time has only its day.
+        (Some(PaymentDate::Day(day)), Some(PaymentDate::AcceptedAt(time))) => {
+            time < ledger.read_time_zone().await?.get_day_start(day)
+        }
+        (own, other) => own.is_some() && own != other,
+    };
     let subjects = [row.create_subject()].into_iter();
-    Ok(!row.reference.is_uuid()
-        && entry.operation.get_return().is_none()
-        && row.terms.date.is_some_and(|own| Some(own) != entry.operation.get_terms().date)
+    Ok(has_other_date
         && ledger.read_statuses(subjects, position.height).await? == [PaymentStatus::Unused])
 }
 

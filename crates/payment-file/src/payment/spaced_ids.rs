@@ -6,15 +6,15 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    ContentRule, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms, Reference, Rejection,
-    StatusSubject, hash_value,
+    ContentRule, Entry, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms, Reference,
+    Rejection, StatusSubject, hash_value,
 };
 
 use super::claims::{convert_error, create_claim_reference, submit_claim};
-use super::conflicts::has_row_content;
+use super::conflicts::{fetch_first_entry, has_row_content, read_reference_status};
 use super::{Answer, Ledger};
 use crate::iso20022::check_id_spelling;
-use crate::list::Row;
+use crate::list::{Payment, Row};
 
 /// The rows whose subjects are in memory at a time.
 const CHUNK_LENGTH: usize = 100_000;
@@ -76,68 +76,85 @@ fn create_respelled_subject(row: &Row, reference: Reference) -> StatusSubject {
     subject
 }
 
-/// Returns whether `status`, of another spelling, shows a copy of `row`. A row that only records a
+/// Fetches the entry of the record of `reference`, whose `status` shows other or incomparable content.
+async fn fetch_other_entry(
+    ledger: &impl Ledger,
+    row: &Row,
+    reference: &Reference,
+    mut status: PaymentStatus,
+) -> Result<Option<(Entry, EntryPosition)>, ClientError> {
+    if status == PaymentStatus::NotComparable {
+        let probe = Row::create_unpayable(row.payment.from.bank, reference.clone(), row.terms);
+        status = read_reference_status(ledger, &probe, 0).await?;
+    }
+    fetch_first_entry(ledger, status).await
+}
+
+/// Returns whether `status`, that of `spelling`, shows a copy of `row`. A row that only records a
 /// rejection need not stop for another one.
 async fn is_copy(
     ledger: &impl Ledger,
     row: &Row,
+    spelling: &Reference,
     status: PaymentStatus,
 ) -> Result<bool, ClientError> {
-    let is_payable = row.payment.from != row.payment.to;
+    let Payment { from, to, amount, .. } = row.payment;
     Ok(match status {
-        // A late return gets the last two without any record.
-        PaymentStatus::Unused
-        | PaymentStatus::Expired
-        | PaymentStatus::Rejected { position: None, .. } => false,
-        PaymentStatus::Rejected { .. } => is_payable,
-        // The accounts are no part of the message.
-        PaymentStatus::Conflict { position, .. } => {
-            ledger.fetch_payment(position).await?.is_some_and(|entry| {
-                has_row_content(ledger, &entry, row)
-                    && (is_payable || !matches!(entry.outcome, Outcome::Rejected(_)))
-            })
+        PaymentStatus::Settled(_) | PaymentStatus::Reserved(_) => true,
+        PaymentStatus::Rejected { position: Some(_), .. } => from != to,
+        PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable => {
+            let is_incomparable = status == PaymentStatus::NotComparable;
+            let Some((entry, _)) = fetch_other_entry(ledger, row, spelling, status).await? else {
+                return Ok(is_incomparable);
+            };
+            // The accounts are no part of the message, so equal content needs no equal movement.
+            let may_be_equal = has_row_content(ledger, &entry, row)
+                || (is_incomparable
+                    && entry.operation.get_transfer().is_none_or(|own| own == (from, to, amount)));
+            may_be_equal && (from != to || !matches!(entry.outcome, Outcome::Rejected(_)))
         }
-        _ => true,
+        // A late return has a status without any record.
+        _ => false,
     })
 }
 
-/// Returns whether the claim at `position` is that of a copy of `row`, which may still be in flight.
+/// Returns whether the claim of `row`, which has `status`, is that of a copy. That may still be in flight.
 async fn has_claimed_copy(
     ledger: &impl Ledger,
     row: &Row,
-    position: EntryPosition,
+    status: PaymentStatus,
 ) -> Result<bool, ClientError> {
-    let Some(claim) = ledger.fetch_payment(position).await? else { return Ok(true) };
-    let spelling = (claim.operation.get_transfer()).and_then(|(.., mask)| {
-        Reference::try_from(apply_spaces(row.reference.as_str(), mask)).ok()
-    });
+    if !matches!(status, PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable) {
+        return Ok(false);
+    }
+    let id = row.reference.as_str();
+    let claim = fetch_other_entry(ledger, row, &create_claim(row, id).reference, status).await?;
+    let Some((claim, position)) = claim else { return Ok(true) };
+    let spelling = (claim.operation.get_transfer())
+        .and_then(|(.., mask)| Reference::try_from(apply_spaces(id, mask)).ok());
     let Some(spelling) = spelling.filter(|own| *own != row.reference) else { return Ok(false) };
-    let subjects = [create_respelled_subject(row, spelling)].into_iter();
+    let subjects = [create_respelled_subject(row, spelling.clone())].into_iter();
     match ledger.read_statuses(subjects, position.height).await?[0] {
         PaymentStatus::Unused => {
             Ok(row.payment.from != row.payment.to && has_row_content(ledger, &claim, row))
         }
-        status => is_copy(ledger, row, status).await,
+        status => is_copy(ledger, row, &spelling, status).await,
     }
 }
 
-/// `statuses` are those of the claim of `row`, and of its unclaimed spellings.
+/// `statuses` are those of the claim of `row` and of its unclaimed spellings, if it has an id.
 async fn has_copy(
     ledger: &impl Ledger,
     row: &Row,
     statuses: &[PaymentStatus],
 ) -> Result<bool, ClientError> {
-    for &status in statuses.iter().skip(1) {
-        if is_copy(ledger, row, status).await? {
+    let Some((&claim_status, statuses)) = statuses.split_first() else { return Ok(false) };
+    for (spelling, &status) in list_unclaimed_spellings(&row.reference).iter().zip(statuses) {
+        if is_copy(ledger, row, spelling, status).await? {
             return Ok(true);
         }
     }
-    match statuses {
-        [PaymentStatus::Conflict { position, .. }, ..] => {
-            has_claimed_copy(ledger, row, *position).await
-        }
-        _ => Ok(false),
-    }
+    has_claimed_copy(ledger, row, claim_status).await
 }
 
 /// Returns the indexes of those `rows` that are unused at `min_height` or later, and may be such copies.
@@ -178,11 +195,13 @@ pub(super) async fn claim_spaces(ledger: &impl Ledger, row: &Row) -> Result<(), 
     claim.terms.date = row.terms.date.filter(|_| row.credit_return.is_none());
     let height = match submit_claim(ledger, claim).await {
         Ok(Some(height)) => height,
-        Err(answer @ Answer::Inconclusive(Rejection::Expired | Rejection::Conflict)) => {
-            return Err(answer);
+        Ok(None) => return Ok(()),
+        // A repeat needs its result, but a new `row` could settle without the claim.
+        Err(answer @ Answer::Inconclusive(_)) => {
+            let statuses = ledger.read_statuses([row.create_subject()].into_iter(), 0).await;
+            let is_new = statuses.map_err(convert_error)? == [PaymentStatus::Unused];
+            return if is_new { Err(answer) } else { Ok(()) };
         }
-        // Whatever keeps the claim from a record also stops a new `row`, and a repeat needs its result.
-        Ok(None) | Err(Answer::Inconclusive(_)) => return Ok(()),
         Err(answer) => return Err(answer),
     };
     let copies = find_spaced_copies(ledger, std::slice::from_ref(row), height).await;
@@ -198,5 +217,66 @@ fn a_mask_restores_the_spaces_in_any_spelling() {
         for spelling in [id.replace(' ', ""), id.replace(' ', "  ")] {
             assert_eq!(apply_spaces(&spelling, encode_spaces(id)), id);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use wulan_types::testing::TestCluster;
+    use wulan_types::{BankId, ContentTag, Currency, Operation, Request};
+
+    use super::*;
+
+    /// Its tables are full, and every subject has this status.
+    #[derive(Clone)]
+    struct FullLedger(PaymentStatus);
+
+    impl Ledger for FullLedger {
+        fn get_request_validity(&self) -> Duration {
+            Duration::ZERO
+        }
+
+        async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {
+            Ok(None)
+        }
+
+        async fn read_statuses(
+            &self,
+            subjects: impl Iterator<Item = StatusSubject> + Send,
+            _: Height,
+        ) -> Result<Vec<PaymentStatus>, ClientError> {
+            Ok(subjects.map(|_| self.0).collect())
+        }
+
+        async fn fetch_payment(&self, _: EntryPosition) -> Result<Option<Entry>, ClientError> {
+            Ok(None)
+        }
+
+        async fn sign_request(
+            &self,
+            operation: Operation,
+            _: String,
+        ) -> Result<Request, ClientError> {
+            let cluster = TestCluster::new(4);
+            let signer = cluster.create_signer("terminal", 0, 0);
+            Ok(Request::sign(&*signer, &cluster.committee.cluster_id, 0, operation, b"").unwrap())
+        }
+
+        async fn submit_request(&self, _: Request) -> Answer {
+            Answer::Inconclusive(Rejection::ReferenceTableFull)
+        }
+    }
+
+    #[tokio::test]
+    async fn only_a_repeat_is_sent_without_its_claim() -> anyhow::Result<()> {
+        let tag = ContentTag { rule: ContentRule::ISO_TRANSACTION, digest: Default::default() };
+        let terms = PaymentTerms { content_tag: Some(tag), ..Default::default() };
+        let row = Row::create_unpayable(BankId(0), "INV 1".parse()?, terms);
+        assert!(claim_spaces(&FullLedger(PaymentStatus::Unused), &row).await.is_err());
+        let settled = PaymentStatus::Settled(EntryPosition::default());
+        assert!(claim_spaces(&FullLedger(settled), &row).await.is_ok());
+        Ok(())
     }
 }
