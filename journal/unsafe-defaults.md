@@ -7,17 +7,19 @@ A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16
 
 | | Objection | Result |
 |---|---|---|
-| D1 | It shows only that a fix is incompatible. The command could require a reference and a date. | [A new argument](#d1-a-required-reference-is-no-fix) |
-| D22 | The directory later becomes the replica's home, so a separate one would keep those keys off that machine. | [Built and withdrawn](#d22-d23-d25-required-options) |
-| D23 | The command could require the choice between a theft and a routine change. | The same |
+| D1 | It shows only that a fix is incompatible. The command could require a reference and a date. | **Open** [in part](#d1-a-required-reference) |
+| D22 | The directory later becomes the replica's home, so a separate one would keep those keys off that machine. | **Open**: [built and withdrawn](#d22-d23-d25-required-options) |
+| D23 | The command could require the choice between a theft and a routine change. | **Open**, likewise |
 | D24 | An omitted regulator loses its right to read. Under `full`, members could report that as they report plaintext. | Reported |
-| D25 | `enrol` could require a range, or an explicit option for all accounts. | The same |
+| D25 | `enrol` could require a range, or an explicit option for all accounts. | Built and withdrawn; it gives no wrong result, loss or leak |
+
+A fourth model checked the new arguments by reading. It accepted D24 and D25, rejected D22, and rejected D1 and D23 in part. The text below has its corrections, and `defaults.rs` a test for each open one that is expected to fail.
 
 ## Wrong results and double payments
 
 | | Warning | Result |
 |---|---|---|
-| D1 | A transfer without a reference pays each time it is signed, and an undated one again after 7 days. | **No fix**; see [below](#d1-a-required-reference-is-no-fix). |
+| D1 | A transfer without a reference pays each time it is signed, and an undated one again after 7 days. | **Open**; see [below](#d1-a-required-reference). |
 | D2 | A UETR with a new date pays again after its record has expired. | [B810](bugs/b810-uetr-settles-again.md) |
 | D3 | A file with a new id or date pays again. | [B812](bugs/b812-changed-list-id-or-date.md) |
 | D4 | A truncated CSV pays a cut amount, and the complete file is then refused. | **Fixed** by [B811](bugs/b811-truncated-list.md), and B812 offers the added rows. A file that is cut between rows equals a shorter list; it pays only whole, correct rows. |
@@ -31,19 +33,19 @@ A third model checked them by reading. It found no flaw in D7, D8, D12, D14, D16
 | D12 | After an upgrade, a copy of a file of 0.1.0, or an old message at a new path, can pay again. | [B817](bugs/b817-list-without-its-tag-key.md) and [B819](bugs/b819-old-unpaid-row.md) cover what has a record. **No fix** without one: such a copy and a new list with equal rows are the same input. |
 | D13 | Clocks that are ahead together stop all payments. | [K16](bugs/k16-wrong-majority-clocks.md). Requests are refused, and none gets a wrong result. |
 
-### D1: a required reference is no fix
+### D1: a required reference
 
-The command could require `--reference` and `--date`. That would remove no double payment.
+The command could require `--reference` and `--date`. That would protect a caller that has an invoice number and omits it, but no caller without stored state.
 
-A payment is paid twice only if its caller runs the command again without anything that it stored before the first run. Two equal payments must both settle, whatever the interface.
+Two equal payments must both settle, whatever the interface.
 So take a caller that has stored nothing. Its repeat and its second payment are the same program in the same state, and supply their arguments in the same way.
 If the arguments are required, it makes them up, as in `--reference $(uuidgen) --date $(date +%F)`, and the repeat pays again. If it derives them from the amount and the accounts, its second payment is reported as settled and never paid, which is worse.
 The command cannot see where an argument came from. The same holds for the date: one that is read from the clock at the repeat makes a new payment after 7 days, exactly like none.
 
-A caller that does store something is safe today, with a reference and a date, or with the request id that the command prints before it sends.
+A caller that does store something is safe today if it uses that: a reference and a date, or with the request id that the command prints before it sends.
 No result is wrong for the others either: a run without a receipt exits with 4 or 5, says that it may still execute, and prints the `lookup` that decides it.
 
-The requirement would thus change only which callers run at all. It would stop every script of 0.5.0 that pays without a reference, in a release that banks install under load, and the shortest repair is the made-up reference above.
+We declined the requirement for compatibility. It would stop every script of 0.5.0 that pays without a reference, in a release that banks install under load, and the shortest repair is the made-up reference above.
 
 | Other design | Why not |
 |---|---|
@@ -83,8 +85,8 @@ So they are possible, and the question is whether the default alone does harm, a
 
 | | Does the default alone give a wrong result, a loss or a leak? | What the requirement would change |
 |---|---|---|
-| D22 | No. The keys have mode 600, and no replica, archive or endpoint reads or serves them. A leak needs an intruder with that user's rights. The manual's production step copies only `replica.key` into a new home. | The keys are exposed on the machine that runs `keygen`, which the operator chooses. Another directory of that machine has the same readers, and is the shortest way past the refusal. No command can put a file on another machine. |
-| D23 | No. A routine change leaks nothing. After a theft, terminals leave the stolen key within two minutes without any option, and the thief already reads every earlier remittance. `--revoke` saves those two minutes. | A script adds `--routine`, and is then as wrong after a theft. It would remind a person who types the command. Revoking by default would refuse running terminals' payments at each routine change, and end the promised hour. |
+| D22 | Yes, within the fault model. No process reads or serves the keys, but a hacked replica in that directory can pay from every account and decrypt the bank's history. The manual's production step copies only `replica.key`, which no command enforces. | It would close that path. Another directory of the same user would still pass, since no command can put a file on another machine. |
+| D23 | A routine change leaks nothing. After a theft, the SDKs leave the stolen reading key within two minutes. An HTTP terminal that does not poll keeps it for the hour, as does a terminal its only tag key. `--revoke` saves that time. | A script adds `--routine`, and is then as wrong after a theft. It would remind a person who types the command. Revoking by default would refuse running terminals' payments at each routine change, and end the promised hour. |
 | D25 | No. A key has no right until the admin signs its enrolment, and then exactly those that the command's help states, within that bank. | A script adds `--all-accounts`. No default can know a narrower range. It would stop a person who forgets a limit. |
 
 A person's omission is thus the only case that D23's and D25's requirements prevent, and it remains. `init` and `keygen` say which keys to move, which is no fix.

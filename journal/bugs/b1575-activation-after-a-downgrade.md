@@ -10,6 +10,6 @@
 
 **Cost.** Up to one epoch, and a few balance reads. A member can still go back while the request is in flight, as it can just after the activation.
 
-**Still open.** An HTTP terminal and one of 0.5.0 do not wait. No replica of 0.6.0 can stop their proposal: the member of 0.5.0 admits it, and rules version 5 then fix its outcome.
+**Still open.** An HTTP terminal and one of 0.5.0 do not wait, and an SDK only for [half of the validity](b3101-activation-expires-in-long-epoch.md). No replica of 0.6.0 can stop their proposal: the member of 0.5.0 admits it, and rules version 5 then fix its outcome.
 
 **Test.** `an_activation_is_not_ordered_in_the_epoch_in_which_its_command_starts`. `unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member` is expected to fail.

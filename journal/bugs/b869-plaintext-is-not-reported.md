@@ -8,7 +8,7 @@
 
 **Fix.**
 
-- A stale replica admits no plaintext that was created over a request's validity, 30 s, after its own ledger time. So a correct replica admits none from 30 s after the requirement on, however long it is cut off.
+- A stale replica admits no plaintext that was created over a request's validity, 30 s, after its own ledger time. So a correct replica admits none that was created over 30 s after the requirement, however long it is cut off.
   `admin submit` returns only once every member states the requirement, or that time and 10 s for the clocks have passed.
 - Every replica examines the batches of each block, and raises the warning `plaintext_ordered` or `regulator_omitted`, which also enters the log and the timeline. That parses each fully stored request once more.
 
@@ -21,7 +21,7 @@ A bound of 3 s, after which a replica is stale, would refuse a plaintext cluster
 - No check of the named keys gives the regulator the text. A payer that wants to omit it names its key beside a wrong seed, [which only the regulator can notice](b872-invalid-envelope-looks-like-missing-key.md).
 
 **Fixable, and not fixed.** A cut-off replica still admits envelopes for the readers that it knows, so it can miss a new regulator. On real processes under `full`, all four members then raised the warning. Refusing those too would refuse the remittances of every cluster in a long stall. The payers' own directories end that after two minutes.
-The audit does not count such payments.
+Rules version 6 could reject a plain content tag, which every member sees; that would stop such a settlement, but not the leak. The audit does not count such payments.
 
 **Cost.** Before encryption is required, a replica that has been stale for 30 s refuses remittances as `not_ready`. Under load, a new regulator raises the warning for the payments that were in flight, which it cannot read.
 

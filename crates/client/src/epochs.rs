@@ -17,8 +17,9 @@ pub(crate) fn needs_new_epoch(operation: &Operation) -> bool {
 }
 
 impl Client {
-    /// Returns once an epoch has ended that was open during this call.
-    pub(crate) fn wait_for_next_epoch(&self) -> BoxFuture<'_, Result<(), Resolution>> {
+    /// Returns once an epoch has ended that was open during this call. The submission of an
+    /// activation waits for at most half of its validity, so call this first if epochs are longer.
+    pub fn wait_for_next_epoch(&self) -> BoxFuture<'_, Result<(), Resolution>> {
         async {
             let first_epoch = self.read_current_epoch().await?;
             while self.read_current_epoch().await? <= first_epoch {

@@ -2,7 +2,9 @@
 
 use anyhow::{Context, Result};
 use wulan_client::Cluster;
-use wulan_types::{BankAction, BankId, KeyRole, MemberChange, Operation, PublicKey};
+use wulan_types::{
+    BankAction, BankId, ConsortiumAction, KeyRole, MemberChange, Operation, PublicKey,
+};
 
 use crate::admin::members::{wait_for_change, warn_of_shared_addresses};
 use crate::output::{Exit, Printer};
@@ -19,6 +21,15 @@ pub async fn submit_admin_operation(
         && let BankAction::SetAddresses(addresses) = &**action
     {
         warn_of_shared_addresses(&terminal.cluster.get_key_history(), bank, addresses, printer);
+    }
+    // The client waits with the signed request, which a long epoch would outlast. An epoch lasts
+    // up to four times its shortest duration. The submission reports any failure again.
+    let parameters = &terminal.genesis.parameters;
+    if let Operation::Consortium(request) = &operation
+        && let ConsortiumAction::ActivateRules { .. } = request.proposal.action
+        && parameters.epoch_duration_us > parameters.validity_after_us / 8
+    {
+        _ = terminal.client.wait_for_next_epoch().await;
     }
     let exit = submission.submit_operation(terminal, operation.clone(), &[], printer).await?;
     if exit == Exit::Success {

@@ -7,6 +7,7 @@ mod audit;
 mod block_secrets;
 mod business_day;
 mod day_heights;
+mod defaults;
 mod deployment;
 mod feeds;
 mod harness;

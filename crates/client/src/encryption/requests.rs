@@ -246,7 +246,9 @@ impl Client {
             }
         };
         if crate::epochs::needs_new_epoch(&request.operation)
-            && let Err(resolution) = self.wait_for_next_epoch().await
+            && let limit = self.get_remaining_validity(request) / 2
+            && let Ok(Err(resolution)) =
+                tokio::time::timeout(limit, self.wait_for_next_epoch()).await
         {
             return resolution;
         }
