@@ -322,7 +322,7 @@ A model that had written none of these tests listed them at 50cf523a, and other 
 
 ## Tests that the fixes of K16 and B922 had weakened
 
-A model that had written none of those changes restored them.
+A model that had written none of those changes restored them, and another read the result. It found them as strict as in 0.5.0, but for the two exceptions that the table explains.
 
 | Test | Gap | Now |
 |---|---|---|

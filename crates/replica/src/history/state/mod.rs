@@ -214,8 +214,13 @@ impl HistoryState {
             .map(|quota_bytes| self.usage.compute_free_space(quota_bytes).get_limit())
     }
 
+    /// Returns whether the owner of `lane` must seal no requests. It also must not while one more
+    /// window could close the lane.
     pub fn is_lane_over_quota(&self, lane: ReplicaId) -> bool {
-        self.compute_usage_limit().is_some_and(|limit| self.usage.count_lane_bytes(lane) > limit)
+        self.compute_usage_limit().is_some_and(|limit| {
+            self.usage.count_lane_bytes(lane) > limit
+                || self.members[usize::from(lane)].excess_bytes > MAX_EXCESS_BYTES / 2
+        })
     }
 
     /// Lists the banks whose requests the member `own_id` refuses.
@@ -314,11 +319,19 @@ impl HistoryState {
         permitted_bytes: u64,
         rules: Rules,
     ) -> ReplicaSet {
-        for member in &mut self.members {
-            member.excess_bytes = member.excess_bytes.saturating_sub(permitted_bytes);
-        }
         let mut space =
             self.policy.quota_bytes.map(|quota_bytes| self.usage.compute_free_space(quota_bytes));
+        for (lane, MemberHistory { excess_bytes, .. }) in (0..).zip(&mut self.members) {
+            *excess_bytes = excess_bytes.saturating_sub(permitted_bytes);
+            // A correct lane overshoots by its window after each pruning. So new space pays for that first.
+            if let Some(space) =
+                space.as_mut().filter(|_| rules.limits_lane_excess && *excess_bytes > 0)
+            {
+                let repaid_bytes = self.usage.count_headroom(lane, space).min(*excess_bytes);
+                self.usage.add_limited_bytes(height, lane, repaid_bytes, space);
+                *excess_bytes -= repaid_bytes;
+            }
+        }
         let (limit, mut violators) =
             (space.as_ref().map(FreeSpace::get_limit), ReplicaSet::default());
         for batch in batches {

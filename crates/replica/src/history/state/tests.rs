@@ -1,3 +1,5 @@
+use std::collections::VecDeque;
+
 use wulan_types::testing::{TestCluster, create_header};
 use wulan_types::{ConsortiumProposal, ConsortiumRequest, Entry, Request, Tip};
 
@@ -354,4 +356,27 @@ fn faulty_lane_stores_no_more_than_a_correct_one_may_from_version_6() {
 fn faulty_lane_stores_nothing_above_its_limit() {
     let rate = measure_excess_rate(wulan_types::LATEST_RULES_VERSION, 1, 4);
     assert_eq!(rate, 0, "the lane stores {rate} bytes a second");
+}
+
+/// Each lane sends a batch in every block, and learns of its limit only after ten of them.
+#[test]
+fn correct_lanes_that_overshoot_after_each_pruning_stay_open() {
+    const BLOCK_COUNT: usize = 6_000;
+    for version in [5, 6] {
+        let policy = RetentionPolicy { quota_bytes: Some(10_000_000), ..create_policy(1, true) };
+        let (mut fixture, batches) = (Fixture::new(4, policy, 0), [0, 1, 2, 3].map(create_batch));
+        fixture.rules = Rules::from_version(version);
+        let (mut in_flight, mut late_count) = (VecDeque::from(vec![Vec::new(); 10]), 0);
+        for index in 0..BLOCK_COUNT {
+            let is_sealed = |batch: &&Arc<Batch>| !fixture.state.is_lane_over_quota(batch.id.lane);
+            in_flight.push_back(batches.iter().filter(is_sealed).cloned().collect());
+            let executed = in_flight.pop_front().unwrap();
+            let violators = fixture.add_block(SECOND / 10, Vec::new(), &executed);
+            assert_eq!(violators, [], "a correct lane is closed under version {version}");
+            late_count += if index >= BLOCK_COUNT - 1_000 { executed.len() } else { 0 };
+        }
+        // A quarter of the quota for each second of the retention, or version 5's permitted excess.
+        let min_count = if version == 6 { 250 } else { 80 };
+        assert!(late_count >= min_count, "late_count is {late_count} under version {version}");
+    }
 }

@@ -94,6 +94,16 @@ impl Usage {
         add_bytes(&mut period.lane_bytes, lane, byte_count);
     }
 
+    /// Returns the bytes that take `lane` above the limit of `space`.
+    pub fn count_headroom(&self, lane: ReplicaId, space: &FreeSpace) -> u64 {
+        // Each byte also lowers the limit, by its factor.
+        let lane_bytes = self.count_lane_bytes(lane);
+        let count_bytes = |factor: u64, free_bytes: u64| {
+            (factor * free_bytes).checked_sub(lane_bytes).map_or(0, |gap| gap / (factor + 1) + 1)
+        };
+        count_bytes(FREE_SPACE_FACTOR, space.bytes).max(count_bytes(1, space.bytes_without_excess))
+    }
+
     /// Adds `byte_count` to `lane` until it is above the limit of `space`, and the rest to no lane.
     pub fn add_limited_bytes(
         &mut self,
@@ -102,14 +112,7 @@ impl Usage {
         byte_count: u64,
         space: &mut FreeSpace,
     ) {
-        // Each byte also lowers the limit, by its factor.
-        let lane_bytes = self.count_lane_bytes(lane);
-        let count_headroom = |factor: u64, free_bytes: u64| {
-            (factor * free_bytes).checked_sub(lane_bytes).map_or(0, |gap| gap / (factor + 1) + 1)
-        };
-        let headroom = count_headroom(FREE_SPACE_FACTOR, space.bytes)
-            .max(count_headroom(1, space.bytes_without_excess));
-        let charged_bytes = byte_count.min(headroom);
+        let charged_bytes = byte_count.min(self.count_headroom(lane, space));
         space.bytes = space.bytes.saturating_sub(byte_count);
         space.bytes_without_excess = space.bytes_without_excess.saturating_sub(charged_bytes);
         self.add_lane_bytes(height, lane, charged_bytes);
