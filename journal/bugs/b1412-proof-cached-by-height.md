@@ -6,4 +6,4 @@
 
 **Fix.** It remembers the start of each proven digest. That costs 16 bytes for each followed block.
 
-**Test.** `proof_of_a_height_covers_no_other_block_at_that_height`, of the cache alone.
+**Test.** `proof_of_a_height_covers_no_other_block_at_that_height`, of the cache alone. It fails if the digest is ignored.

@@ -13,4 +13,4 @@
 **The first new segment.** With a retention of 3 s, 1 of 7 runs still lost a block: the replica had attested the abandoned heights in advance, and the ledger pruned its first new segment before the comparison.
 The archive now also lists the heights above the compared segments as pending, and the replica attests none of those. A replica that is behind its archive therefore attests only as it seals. One of 0.5.0 ignores this.
 
-**Tests.** `abandoned_blocks_above_the_inventory_prove_nothing` and `abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed`.
+**Tests.** `abandoned_blocks_above_the_inventory_prove_nothing` and `abandoned_blocks_are_not_attested_before_the_first_new_segment_is_sealed`. Each fails without its part of the fix.

@@ -10,4 +10,4 @@
 
 **Cost and limits.** One more field of the inventory. If the fork is in the first segment above the gap, nothing shows that it is not lower, as in B1081.
 
-**Test.** `blocks_below_a_gap_are_valid_again_only_if_an_own_later_block_is_proven`.
+**Test.** `blocks_below_a_gap_are_valid_again_only_if_an_own_later_block_is_proven`, which fails without the fix.

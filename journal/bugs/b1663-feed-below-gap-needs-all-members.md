@@ -10,4 +10,4 @@
 
 **Cost.** Such a read first waits for the absent member's timeout. A read of blocks that are really pruned makes one more poll before it fails.
 
-**Test.** `rows_without_a_proof_are_read_while_a_member_is_absent`.
+**Test.** `rows_without_a_proof_are_read_while_a_member_is_absent`, which fails without the fix.

@@ -8,4 +8,4 @@
 | B1805 | `log_waits_while_the_segment_writer_is_blocked`, 1 of 24 runs | The log stopped at 34 files in every run that reached the limit. With files of 1 MiB, a group of writes can double their length, so they had 48 to 75 MiB against the test's 64. | It permits 36 files. At the usual 1.4 MiB, 64 MiB were 45. |
 
 **Second reader.** A model that had not written the changes found both a little weaker, and restored the checks. B1804's second start shows that a start leaves no mark of damage, and a mere replay starts no scrub, so it runs twice again.
-B1805's count of files no longer bounded the bytes, so a log that stopped rolling over would have passed. Each file must now also stay below 4 MiB.
+B1805's count of files no longer bounded the bytes, so a log that stopped rolling over would have passed. Each file must now also stay below 4 MiB. On a loaded machine, they then passed 150 of 150 and 24 of 24 runs.

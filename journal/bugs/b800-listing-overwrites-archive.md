@@ -23,3 +23,5 @@ An `EIO` counted as damage, so a repair built a poorer file from the rest. A poo
 
 **Tests.** `seeded_listing_and_read_faults_cost_no_content` injects failed, empty and short listings, read errors and unmounts, and compares each segment's contents after each check.
 Also `segment_that_a_listing_omits_is_unavailable_and_not_pruned`, `unreadable_inventory_is_not_taken_for_an_empty_one` and `replaced_file_supplies_what_its_successor_lacks`.
+
+`seeded_listing_and_read_faults_cost_no_content` has 40 seeds. Seeds 40 to 1,039 passed once too.

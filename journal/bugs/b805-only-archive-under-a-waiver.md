@@ -11,4 +11,4 @@ The other members' margins stay, since otherwise one member could lower them for
 
 **Cost and limits.** That member shows a margin of 0 until a second one runs an archive. The ledger does not record who has a waived block, so an archive that has attested and is still fetching it counts too early.
 
-**Test.** `test_only_archive_of_waived_blocks_has_no_margin`.
+**Test.** `test_only_archive_of_waived_blocks_has_no_margin`. `test_archive_that_is_still_fetching_waived_blocks_adds_no_margin` is expected to fail.

@@ -35,6 +35,9 @@ and has signed a receipt with f liars who deny it. A rule that ends the upgrade 
 So the others would have to build the block from their votes. That needs the view changes of all old protocols, and the old execution and learner rules,
 which determine the header that the receipt signs. This release has neither, and they were not restored.
 
+A later reading of 0.1.0 confirmed that. The ledger time of such a block is easy to derive, but whether it holds a decision depends on the old control records, and that decision on the old learner.
+The two old learners have about 7,800 lines. A wrong header would contradict a receipt, whereas the stall ends with a declaration, so no code was tried.
+
 A liar can also still stall members that have to catch up before their logs end at one block.
 
 Release 0.5.0 does build the blocks from the votes, but [only for versions 3 and 4](../upgrade-from-votes.md). It also replaced the rounds above by views,

@@ -66,6 +66,22 @@ def test_only_archive_of_waived_blocks_has_no_margin(tmp_path, replication):
         cluster.pay_until("the margin is f", lambda: has_margins([1, 1, 1, 1]))
 
 
+@pytest.mark.xfail(reason="B805: the ledger does not record who has a waived block", strict=False)
+def test_archive_that_is_still_fetching_waived_blocks_adds_no_margin(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.write_config(0, archive={"served_bytes_per_s": 100_000})
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([0])
+        height = cluster.pay_transfers(1, 0, 60, 50_000)
+        cluster.wait_for_archive(height, 0)
+        cluster.start_pruning("--waive-archives")
+        cluster.wait_for_pruning(height)
+        cluster.wait_until("no margin", lambda: cluster.get_status(0)["fault_margin"] == 0)
+        cluster.start_archives([1])
+        cluster.pay_until("the margin is f", lambda: cluster.has_full_margin(0))
+        assert cluster.has_complete_archive(1, height)
+
+
 def test_default_scrub_soon_finds_damage_in_a_small_history_and_its_states(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         cluster.start_replicas(cluster.members)

@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use parking_lot::{Condvar, Mutex};
 use wulan_storage::history::{Segment, SegmentFile};
-use wulan_types::Height;
+use wulan_types::{Height, SECOND};
 
 use super::inspection::Inspection;
+use super::state::MAX_SKEW_S;
 use super::watched_source::WatchedSource;
 use super::writes::WritePlan;
 use super::{Archiver, get_unix_time_s};
@@ -165,6 +166,16 @@ impl Archiver {
         Ok(Some(segment.last_height + 1))
     }
 
+    /// Returns whether the segment with `height` has a block from `unix_time_s` until now.
+    fn has_block_since(&self, height: Height, unix_time_s: u64) -> bool {
+        let segment = self.store.known_segments.lock().select_segment(height);
+        let reader = segment.map(|own| self.open_segment(self.store.open_source(own), own));
+        let footer = reader.and_then(|own| own.read_description(SegmentFile::Blocks).ok());
+        // A ledger time that is far ahead says nothing about the age of a block.
+        let times = unix_time_s..=get_unix_time_s() + MAX_SKEW_S;
+        footer.is_some_and(|own| times.contains(&(own.last_time / SECOND)))
+    }
+
     /// Archives or completes all of `heights` that the sources of `assembler` can supply. A segment
     /// that cannot be repaired does not keep it from the later ones.
     pub(super) fn archive_heights(
@@ -173,11 +184,19 @@ impl Archiver {
         heights: Heights,
     ) -> Result<()> {
         let ((mut height, last_height), mut result) = (heights.into_inner(), Ok(()));
+        let started_at = get_unix_time_s();
         while height <= last_height {
             let window = height..=last_height.min(height + MAX_SEGMENT_BLOCKS - 1);
             let mut next_height = (self.height_locks).run_exclusively(window.clone(), || {
                 self.archive_first_segment(assembler, window, &mut result)
             })?;
+            // The ledger may grow faster than a peer serves it, and the upload takes the later blocks.
+            if next_height.is_some()
+                && height > assembler.closed_height
+                && self.has_block_since(height, started_at + 1)
+            {
+                break;
+            }
             if next_height.is_none() && height < last_height {
                 let archived = self.store.find_first_segment(&(height + 1..=last_height))?;
                 let archived = archived.map(|segment| segment.first_height.max(height + 1));

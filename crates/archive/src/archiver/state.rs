@@ -16,7 +16,7 @@ pub(super) const MAX_CONFIRMATION_AGE: Duration = Duration::from_secs(5);
 /// A listing may have omitted a segment, so its heights count as unavailable for this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(300);
 /// Between the own clock and ledger time.
-const MAX_SKEW_S: u64 = 60;
+pub(super) const MAX_SKEW_S: u64 = 60;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Task {

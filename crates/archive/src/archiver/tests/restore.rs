@@ -129,6 +129,20 @@ fn block_without_its_share_leaves_the_rest_of_its_segment_archived() {
 }
 
 #[test]
+fn restore_ends_with_the_first_segment_that_is_newer_than_its_start() {
+    for (lead_s, expected) in [(59, 1..=6), (86_400, ALL_HEIGHTS)] {
+        let time = (crate::archiver::get_unix_time_s() + lead_s) * wulan_types::SECOND;
+        let chain = Chain::new(4).rewrite_blocks(5..=9, |block| block.header.ledger_time = time);
+        let (mut archive, peers) =
+            (chain.create_empty_archive(PAYEE), [2, 3].map(|id| chain.create_full_archive(id)));
+        *archive.member.history.lock() = Default::default();
+        archive.restart_process();
+        peers.iter().for_each(|peer| archive.add_peer(peer));
+        assert_eq!(archive.run_check(CheckDepth::Names).archived_heights, [expected]);
+    }
+}
+
+#[test]
 fn restore_leaves_the_open_segment_to_the_upload() {
     let chain = Chain::new(4);
     let mut archive = chain.create_empty_archive(2);

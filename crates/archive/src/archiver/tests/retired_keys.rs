@@ -33,7 +33,7 @@ impl Chain {
     }
 
     /// Changes the blocks of `heights`, and links and certifies them again.
-    fn rewrite_blocks(
+    pub fn rewrite_blocks(
         mut self,
         heights: Heights,
         mut change: impl FnMut(&mut wulan_types::Block),
