@@ -13,3 +13,5 @@
 **Cost.** A marker that is lost after a start, and before any progress, is no longer made up for by the log.
 
 **Tests.** `test_cluster_continues_from_old_copies_once_the_markers_are_deleted` and `rejoin_that_only_the_marker_caused_is_logged_before_the_log_advances`.
+
+**A race in the test.** It once stopped two members a block before the others. They then fetched that block, which keeps their rejoin, as the manual says. The test now waits until all are idle at one height before it copies.

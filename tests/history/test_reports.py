@@ -106,6 +106,14 @@ def test_cluster_continues_from_old_copies_once_the_markers_are_deleted(tmp_path
             cluster.write_config(member, storage={"marker_file": str(home / "marker")})
         cluster.start_replicas(cluster.members)
         cluster.pay_transfers(0, 1, 1, 100)
+
+        # A copy that lacks a block fetches it, and the manual then has it restored again.
+        def is_idle():
+            statuses = list(map(cluster.get_status, cluster.members))
+            heights = {own["certified_height"] for own in statuses}
+            return len(heights) == 1 and all(own["is_idle"] for own in statuses)
+
+        cluster.wait_until("all are idle at one height", is_idle)
         cluster.stop_replicas(cluster.members, signal.SIGTERM)
         for home in homes:
             shutil.copytree(home / "data", home / "copy")
