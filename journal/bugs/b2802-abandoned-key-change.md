@@ -6,7 +6,7 @@
 
 **Cause.** That file lies outside `data/`, and the manual did not mention it. An archive adopted the changes in its segments before it had compared them with the ledger.
 
-**Fix.** A [detected copy](k5-old-disk-votes.md#a-copy-of-the-files) that all members have answered exits, naming the file, if its last change is above all their blocks. The archive disputes its blocks above such a copy at once, and adopts no change at a disputed height. The manual has the step.
+**Fix.** A [detected copy](k5-old-disk-votes.md#a-copy-of-the-files) that all members have answered exits, naming the file, if its last change is above all their blocks. The archive stores no change beside such a copy until the replica votes, then disputes its blocks above it, and adopts no change at a disputed height. The manual has the step.
 
 **Rejected.** Dropping the change by itself. It may have retired stolen keys, and terminals hold it too.
 

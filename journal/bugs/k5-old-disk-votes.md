@@ -24,13 +24,13 @@
 ## A copy of the files
 
 The proofs below assume that the old disk equals the one of a crashed replica. That holds for a restored volume, but not for a copy made with `cp`, `rsync` or `tar`: its files have new birth times.
-So `data/origin` now holds its own birth time, and each process replaces it. A replica that finds another value rejoins as soon as a quorum of its peers vote. Otherwise it signs only once every peer has answered without a proof.
+So `data/origin` now holds its own birth time, and is [replaced every second](b3000-b3001-restored-copies.md). A replica that finds another value rejoins as soon as a quorum of its peers vote. Otherwise it signs only once every peer has answered without a proof.
 
 - **Not the inode number.** A deletion followed by a copy often reuses it, and some network file systems change it. Without birth times nothing is detected, and no intact directory is suspected.
 - **Not always a rejoin.** A consortium that continues from copies of one instant has no quorum to order them.
 - **The rejoin is not logged** unless a loss is proven. A peer may fail just after it begins, and the operator of a directory that was only moved must be able to end it. `origin` is renewed only once the replica votes, so a restart keeps the doubt.
 
-**Cost.** A moved directory rejoins once. If the quorum needs it while a member is down, payments wait for that member, or until the operator deletes `origin`. A continuation from copies needs all members, or that deletion, and takes 2 s more. Each start has three more syncs.
+**Cost.** A moved directory rejoins once. If the quorum needs it while a member is down, payments wait for that member, or until the operator deletes `origin`. A continuation from copies needs all members, or that deletion, and takes 2 s more.
 
 **Tests.** The three tests of file copies in `old_disks.rs`, whose twins without `restores_file_copies` fork or sign, and `test_copied_directories.py` on real processes.
 

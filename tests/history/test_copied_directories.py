@@ -1,7 +1,9 @@
 """Starts on a data directory that was copied file by file."""
 
+import os
 import shutil
 import signal
+import subprocess
 
 from .cluster import TIMEOUT_S, Cluster
 
@@ -124,3 +126,34 @@ def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it
         paths[0].unlink()
         cluster.run_command(0, "archive", "restore", "--verify")
         assert not paths[0].exists()
+
+
+def test_copy_of_a_running_replica_is_detected_and_its_proven_loss_disputes_no_block(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        data, copy = cluster.get_home(3) / "data", cluster.get_home(3) / "copy"
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(0, 1, 1, 100)
+        cluster.wait_until("origin exists", (data / "origin").exists)
+        cluster.processes[3].send_signal(signal.SIGSTOP)
+        os.waitpid(cluster.processes[3].pid, os.WUNTRACED)
+        copy_directories(cluster, [3])
+        cluster.processes[3].send_signal(signal.SIGCONT)
+        cluster.start_archives([3])
+        height = cluster.pay_transfers(3, 1, 1, 100)
+        [reference] = cluster.payments[3]
+        cluster.wait_for_archive(height, 3)
+
+        def is_renewed():
+            return (data / "origin").read_bytes() != (copy / "origin").read_bytes()
+
+        cluster.wait_until("origin is renewed", is_renewed)
+        cluster.stop_members([3])
+        cluster.start_pruning("--waive-archives")
+        cluster.wait_for_pruning(cluster.pay_transfers(0, 1, 1, 100) + 100)
+        rsync = ["rsync", "--archive", "--checksum", "--delete", f"{copy}/", f"{data}/"]
+        subprocess.run(rsync, check=True)
+        cluster.start_members([3])
+        assert "is a copy, so" in read_log(cluster, 3)
+        cluster.wait_until("origin is renewed again", is_renewed)
+        assert not (data / "restorations").exists()
+        cluster.expect_exit(0, 3, "find-payment", "--bank", 3, "--reference", reference)

@@ -2,13 +2,13 @@
 //! an archive's blocks between the copy's last one and that start belong to an abandoned chain.
 
 use std::io;
+use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Height, Micros, decode, encode};
 
 use crate::Storage;
 use crate::file_system::allow_missing;
-use crate::history::HistoryReader;
 use crate::layout::Layout;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -26,12 +26,15 @@ pub(crate) fn read_restorations(layout: &Layout) -> io::Result<Vec<Restoration>>
 }
 
 impl Storage {
-    /// Records that the directory, which has just been replayed, is a copy.
-    pub fn record_restoration(&self, unix_time: Micros) -> io::Result<()> {
-        let height = *self.get_heights().end();
+    /// Records the start on a copy, once the replica votes. A logged rejoin shows that the other
+    /// members have kept the chain beyond the copy, so then it records nothing.
+    pub fn record_restoration(&self, restoration: Restoration) -> io::Result<()> {
+        if self.has_logged_rejoin.load(Relaxed) {
+            return Ok(());
+        }
         let mut restorations = read_restorations(&self.layout)?;
-        restorations.retain(|own| own.height < height);
-        restorations.push(Restoration { height, unix_time });
+        restorations.retain(|own| own.height < restoration.height);
+        restorations.push(restoration);
         let path = self.layout.get_restorations_path();
         self.layout.file_system.replace_file(&path, &encode(&restorations))
     }

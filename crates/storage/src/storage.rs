@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +37,8 @@ pub struct Storage {
     pub(crate) snapshots: Snapshots,
     pub(crate) maintenance: Maintenance,
     pub(crate) chunks: Arc<ChunkStore>,
+    /// Whether this process has logged a rejoin for a loss, or has continued one.
+    pub(crate) has_logged_rejoin: AtomicBool,
     checkpoints: CheckpointFiles,
     lock_file: Box<dyn File>,
 }
@@ -78,6 +81,7 @@ impl Storage {
             sealer,
             snapshots,
             chunks,
+            has_logged_rejoin: AtomicBool::new(false),
             lock_file,
         })
     }

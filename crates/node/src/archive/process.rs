@@ -11,10 +11,9 @@ use wulan_archive::{
 use wulan_migration::open_legacy_archive;
 use wulan_storage::file_system::{FileSystem, OsFileSystem};
 use wulan_storage::history::HistoryReader;
-use wulan_storage::{FORMAT_VERSION, HistoryDirectory, Restoration, StorageError};
+use wulan_storage::{FORMAT_VERSION, HistoryDirectory, StorageError};
 use wulan_types::{Digest, KeyHistory, NO_REPLICA, ReplicaId};
 
-use crate::clock::get_unix_time;
 use crate::home::Home;
 use crate::process::{
     ServiceSignals, flush_log, install_panic_hook, lower_thread_priority, report_readiness,
@@ -93,16 +92,10 @@ impl Member for HomeMember {
             "the data directory {} belongs to another cluster or member",
             path.display()
         );
-        let mut restorations = directory.list_restorations()?;
-        // The archive may start before the replica has recorded the copy.
-        if is_copy(path)? {
-            let height = *directory.get_heights().end();
-            restorations.push(Restoration { height, unix_time: get_unix_time() });
-        }
         Ok(LocalHistory {
             watermark: *directory.get_heights().start(),
             sealed_segments: directory.list_segments().into(),
-            restorations,
+            restorations: directory.list_restorations()?,
             readers: vec![Arc::new(directory)],
         })
     }
@@ -127,6 +120,10 @@ impl Member for HomeMember {
     }
 
     fn store_key_history(&self, history: &KeyHistory) {
+        // Until the replica votes, the change may be one of a chain that the consortium has abandoned.
+        if is_copy(&self.home.data_directory).unwrap_or(false) {
+            return;
+        }
         let file = Home::get_public_change_file(&self.home_directory);
         if let Err(error) = file.store_history(history) {
             tracing::warn!(%error, "the next start will lack the restored key changes");

@@ -16,7 +16,7 @@ use super::origin::check_origin;
 use super::sampler::{ConditionsWatcher, Sampler};
 use crate::activity::Activity;
 use crate::archive::ArchiveLink;
-use crate::clock::{Clock, get_unix_time};
+use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
 use crate::history::HistoryWriter;
 use crate::home::Home;
@@ -155,9 +155,6 @@ impl Node {
         }))?;
         if check_origin(&self.home.data_directory, self.status.clone())? {
             recovery.mark_copy();
-            if let Err(error) = self.storage.record_restoration(get_unix_time()) {
-                tracing::warn!(%error, "cannot record the start on a copy for the archive");
-            }
         }
         let now = self.clock.get_time();
         tracing::info!(duration_ms = now / 1_000, is_damaged = summary.is_damaged, "recovered");

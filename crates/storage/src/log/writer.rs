@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use wulan_types::{Record, SnapshotManifest};
@@ -171,6 +172,9 @@ impl LogWriter {
         {
             let version = record.decision.configuration.rules_version;
             self.storage.manifest.require_rules_version(version)?;
+        }
+        if matches!(record, Record::RejoinState { is_rejoining: true }) {
+            self.storage.has_logged_rejoin.store(true, Relaxed);
         }
         let (kind, payload) = encode_record(record);
         let offset = self.active.group.push_frame(kind, payload.clone())?;
