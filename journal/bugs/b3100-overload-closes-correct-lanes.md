@@ -6,4 +6,4 @@
 - **Fix.** Under rules version 6, space that a lane gains pays for its excess first, so a correct lane never has more than one window of it. Under any rules, an owner seals no requests above half of the allowance.
 - **Rejected.** Forgiving the excess below the limit gives a faulty lane 256 MiB for each pruning. Closing at most f lanes still closes correct ones.
 - **Cost.** A repaid excess counts twice in `retained_bytes`, until it is pruned. Under version 5, such an overload slows a lane to 256 KiB/s instead of closing it, and replicas of 0.5.0 keep the bug.
-- **Test.** `correct_lanes_that_overshoot_after_each_pruning_stay_open` runs both versions.
+- **Test.** `correct_lanes_that_overshoot_after_each_pruning_stay_open` runs both versions, and fails without either part. The finder's script passes for 330 s.
