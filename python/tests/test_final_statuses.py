@@ -272,11 +272,13 @@ def test_a_rejected_id_does_not_settle_with_other_spaces(network, hubs, first, c
     assert hubs[0].read_statuses(format_payment(copy)) == ["PDNG NARR"]
 
 
-@pytest.mark.parametrize(("name", "space"), [(create_uetr(26), "\n  "), ("T" * 35, " ")])
+@pytest.mark.parametrize(
+    ("name", "space"), [(create_uetr(26), "\n  {}"), ("T" * 35, " {}"), ("U" * 35, " {} ")]
+)
 def test_a_copy_whose_id_is_invalid_by_its_white_space_is_not_rejected(hubs, name, space):
     message = format_payment_with_id(name) if len(name) == 35 else format_pacs_008((26, "1"))
     assert hubs[0].read_statuses(message) == ["ACSC"]
-    copy = message.replace(name, name[:14] + space + name[14:])
+    copy = message.replace(name, name[:14] + space.format(name[14]) + name[15:])
     assert hubs[0].read_statuses(copy)[0] in ("ACSC", "PDNG NARR")
 
 

@@ -342,6 +342,11 @@ def test_a_return_obeys_the_original_group_of_its_message_and_a_malformed_date(
         path.write_text(message)
         network.run_command("transfer", "--file", path, key_path=key_path, exit_code=1)
     assert hubs[1].read_statuses(add_group("M&amp;1")) == ["ACSC"]
+    # Release 0.5.0 may have settled it with that group.
+    network.read_credit("1-5")
+    path.write_text(add_group("M2"))
+    result = network.run_command("transfer", "--file", path, key_path=key_path)
+    assert result["rows"]["settled_earlier"] == 1
 
 
 def test_an_answer_that_names_another_payee_accepts_nothing(hubs, executor):

@@ -1,6 +1,6 @@
 //! The credits that a payer has made under a reference before it used the reference again.
 
-use wulan_types::{QueryAnswer, QueryKind, Receipt, Refusal, Threshold};
+use wulan_types::{NO_EARLIER_CREDIT, QueryAnswer, QueryKind, Receipt, Refusal, Threshold};
 
 use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError};
@@ -27,7 +27,7 @@ impl Client {
         let mut poll = ReplicaPoll::new(self, QueryKind::create_earlier_credit(start));
         let receipt = loop {
             let is_refused = match poll.receive_result().await {
-                Err(ClientError::Refused(Refusal::NotAuthorized)) => true,
+                Err(ClientError::Refused(Refusal::NotAuthorized | NO_EARLIER_CREDIT)) => true,
                 result => result.map(|()| false)?,
             };
             let receipts = poll.list_answers().into_iter().filter_map(|answer| match answer {

@@ -17,8 +17,9 @@ use wulan_storage::Store;
 use wulan_storage::history::{HistoryReader, ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
-    EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros, PageScope,
-    QueryAnswer, Receipt, Reference, Refusal, RequestId, ServerMessage,
+    EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros,
+    NO_EARLIER_CREDIT, PageScope, QueryAnswer, Receipt, Reference, Refusal, RequestId,
+    ServerMessage,
 };
 
 use self::feed::FeedRead;
@@ -92,6 +93,8 @@ pub(crate) enum ReadKind {
     },
     Credit {
         access: Access,
+        /// The answer if it finds none.
+        absence: Refusal,
         payer_bank: BankId,
         reference: Reference,
         certified_height: Height,
@@ -305,6 +308,7 @@ impl ReadKind {
             )?,
             Self::Credit {
                 access,
+                absence,
                 payer_bank,
                 ref reference,
                 certified_height,
@@ -314,7 +318,8 @@ impl ReadKind {
                 let excluded_heights = unavailable_heights.clone();
                 let position =
                     HistorySearch::new(history, access, certified_height, excluded_heights)?
-                        .find_credit(payer_bank, reference, progress)?;
+                        .find_credit(payer_bank, reference, progress)?
+                        .ok_or(absence)?;
                 create_payment_answer(
                     &read_certified_block(history, position.height)?,
                     position.index,
@@ -324,7 +329,7 @@ impl ReadKind {
             Self::EarlierCredit { access, later, ref unavailable_heights } => {
                 // A replica that has pruned this block has no earlier one either.
                 if later.height < *history.get_heights().start().max(&1) {
-                    return Err(Refusal::NotAuthorized.into());
+                    return Err(NO_EARLIER_CREDIT.into());
                 }
                 let (block, _) = history.read_block(later.height).map_err(get_refusal)?;
                 let transfer = (block.entries.get(later.index as usize))
@@ -334,6 +339,7 @@ impl ReadKind {
                     .ok_or(Refusal::NotAuthorized)?;
                 *self = Self::Credit {
                     access,
+                    absence: NO_EARLIER_CREDIT,
                     payer_bank: transfer.from.bank,
                     reference: transfer.reference.clone(),
                     certified_height: later.height - 1,

@@ -14,6 +14,8 @@ use crate::{
 pub const MAX_PAGE_ROWS: u32 = 1_000;
 /// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
 pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
+/// Denies [`QueryKind::create_earlier_credit`]. Release 0.5.0 answers `NotAuthorized` without a search.
+pub const NO_EARLIER_CREDIT: crate::Refusal = crate::Refusal::UnknownAccount;
 /// The most subjects in one [`QueryKind::PaymentStatuses`].
 pub const MAX_STATUS_SUBJECTS: usize = 100;
 

@@ -224,7 +224,8 @@ impl Ledger for MessageLedger {
     }
 
     async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
-        self.select_ledger().read_time_zone().await
+        let settings = self.0.queues.terminal.read_settings().await;
+        Ok(settings.or(Err(ClientError::Timeout))?.rules.time_zone.clone())
     }
 
     fn read_statuses(

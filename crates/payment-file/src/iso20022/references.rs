@@ -149,7 +149,12 @@ pub(super) fn list_possible_references(
     let find_unwrapped =
         |path| find_first(path).map(|own| String::from_iter(own.split_whitespace()));
     if let Some(id) = find_own_id(kind, record) {
-        return list_id_spellings(id);
+        let spellings = list_id_spellings(id);
+        // Added spaces can make an id too long for any reference.
+        return match spellings.is_empty() {
+            true => list_id_spellings(&String::from_iter(id.split_whitespace())),
+            false => spellings,
+        };
     } else if kind.is_transfer() {
         return Vec::from_iter(
             find_unwrapped("PmtId/UETR").and_then(|text| parse_uetr(&text).ok()),

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep_until};
 use wulan_client::{Client, ClientError};
 use wulan_types::{
     BankId, Committee, ContentTag, CreditReturn, EntryPosition, Page, PageScope, PaymentDate,
-    PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
+    PaymentStatus, PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
 use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
@@ -29,7 +29,7 @@ use super::{
 };
 use crate::list::{ListBuilder, MessageIdentity, Payment, PaymentList, Row, Source, check_row};
 use crate::payment::RECEIPT_CHUNK_LENGTH;
-use crate::{ClusterLedger, RunError};
+use crate::{ClusterLedger, Ledger, RunError};
 
 /// They stand in for absent [`INSTRUCTION_AGENTS`].
 const ORIGINAL_AGENTS: [&str; 2] = ["OrgnlTxRef/CdtrAgt", "OrgnlTxRef/DbtrAgt"];
@@ -199,19 +199,31 @@ impl ReturnInstruction {
         check_row(&row).map(|()| row)
     }
 
-    fn add_row(
-        &self,
-        credit: &Receipt,
-        committee: &Committee,
-        builder: &mut ListBuilder,
-    ) -> Result<()> {
-        let (row, mut cells) = (self.create_row(credit, committee)?, StringRecord::new());
+    fn check_credit(&self, credit: &Receipt) -> Result<()> {
         let operation = &credit.proof.entry.operation;
         // `check_own_id` has found no other credit with that id.
         let unnamed = self.original.without_own_id().filter(|_| lacks_transaction_id(operation));
         let original = unnamed.as_ref().unwrap_or(&self.original);
         original.check_transfer(operation, credit.get_position())?;
-        original.check_remittance(operation, Some(credit))?;
+        original.check_remittance(operation, Some(credit)).map(drop)
+    }
+
+    async fn add_row(
+        &self,
+        ledger: &ClusterLedger,
+        credit: &Receipt,
+        builder: &mut ListBuilder,
+    ) -> Result<()> {
+        // The fetch may have brought the key change whose new key signed the credit.
+        let row = self.create_row(credit, &ledger.cluster.get_committee())?;
+        if let Err(error) = self.check_credit(credit) {
+            // An earlier release compared fewer values, and a file that it began must be finished.
+            let statuses = ledger.read_statuses([row.create_subject()].into_iter(), 0).await;
+            if !matches!(statuses.as_deref(), Ok([PaymentStatus::Settled(_)])) {
+                return Err(error);
+            }
+        }
+        let mut cells = StringRecord::new();
         let ids = ["", &self.end_to_end_id, self.order.reference.as_str(), &self.format_name()];
         fill_cells(&mut cells, &row.payment, ids);
         builder.add_row(row, &cells)
@@ -326,7 +338,7 @@ pub fn parse_returns(
 
 /// Creates the returns from the receipts of their credits.
 pub async fn resolve_returns(
-    ledger @ ClusterLedger { client, cluster }: &ClusterLedger,
+    ledger @ ClusterLedger { client, .. }: &ClusterLedger,
     ReturnMessage { identity, mut instructions, mut builder }: ReturnMessage,
 ) -> Result<PaymentList, RunError> {
     let started_at = Instant::now();
@@ -348,8 +360,7 @@ pub async fn resolve_returns(
                 check_own_id(client, instruction, credit, started_at).await?;
             }
             let result = match &receipt {
-                // The fetch may have brought the key change whose new key signed the credit.
-                Some(credit) => instruction.add_row(credit, &cluster.get_committee(), &mut builder),
+                Some(credit) => instruction.add_row(ledger, credit, &mut builder).await,
                 None => Err(anyhow!(
                     "no replica supplies its receipt to this key; `wulan return --original-receipt` takes a stored one"
                 )),

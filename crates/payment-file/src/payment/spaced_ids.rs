@@ -4,10 +4,11 @@
 //! than `123`, so such a transaction gets no final result. An id has too many spellings to look all
 //! up, so the first one with spaces is recorded in a claim, which all of them derive.
 
+use jiff::Timestamp;
 use wulan_client::ClientError;
 use wulan_types::{
-    ContentRule, Entry, EntryPosition, Height, Outcome, PaymentStatus, PaymentTerms, Reference,
-    Rejection, StatusSubject, hash_value,
+    ContentRule, Date, Entry, EntryPosition, Height, MAX_DATE_LEAD, Outcome, PaymentDate,
+    PaymentStatus, PaymentTerms, Reference, Rejection, StatusSubject, hash_value,
 };
 
 use super::claims::{convert_error, create_claim_reference, submit_claim};
@@ -67,13 +68,34 @@ fn list_unclaimed_spellings(reference: &Reference) -> Vec<Reference> {
     spellings
 }
 
-/// Without a date, the status needs no search, and shows a record that expires before `row`.
-fn create_respelled_subject(row: &Row, reference: Reference) -> StatusSubject {
+/// Returns the date with which to look up the spellings of `row`. Without one, a status needs no search,
+/// but omits the instant records that are retained from before `today`.
+fn select_date(row: &Row, today: Option<Date>) -> Option<PaymentDate> {
+    let is_earlier = |date: &_| matches!(date, PaymentDate::Day(day) if Some(*day) < today);
+    row.terms.date.filter(|date| is_earlier(date) && row.credit_return.is_none())
+}
+
+/// Returns the ledger's date in a moment, if one of `rows` needs it.
+async fn read_today(ledger: &impl Ledger, rows: &[Row]) -> Result<Option<Date>, ClientError> {
+    let has_day = |row: &Row| matches!(row.terms.date, Some(PaymentDate::Day(_)));
+    if !rows.iter().any(|row| has_day(row) && find_id(row).is_some()) {
+        return Ok(None);
+    }
+    let time = Timestamp::now().as_microsecond().unsigned_abs() + MAX_DATE_LEAD;
+    Ok(Some(ledger.read_time_zone().await?.get_date(time)))
+}
+
+fn create_respelled_subject(row: &Row, reference: Reference, today: Option<Date>) -> StatusSubject {
     let mut subject = row.create_subject();
     if let StatusSubject::Payment { transfer, .. } = &mut subject {
-        (transfer.reference, transfer.terms.date) = (reference, None);
+        (transfer.reference, transfer.terms.date) = (reference, select_date(row, today));
     }
     subject
+}
+
+/// Returns whether `status` shows a record, but neither its position nor whether it is equal.
+fn is_incomparable(status: PaymentStatus) -> bool {
+    matches!(status, PaymentStatus::NotComparable | PaymentStatus::NeedsRenewal)
 }
 
 /// Fetches the entry of the record of `reference`, whose `status` shows other or incomparable content.
@@ -83,7 +105,7 @@ async fn fetch_other_entry(
     reference: &Reference,
     mut status: PaymentStatus,
 ) -> Result<Option<(Entry, EntryPosition)>, ClientError> {
-    if status == PaymentStatus::NotComparable {
+    if is_incomparable(status) {
         let probe = Row::create_unpayable(row.payment.from.bank, reference.clone(), row.terms);
         status = read_reference_status(ledger, &probe, 0).await?;
     }
@@ -102,8 +124,10 @@ async fn is_copy(
     Ok(match status {
         PaymentStatus::Settled(_) | PaymentStatus::Reserved(_) => true,
         PaymentStatus::Rejected { position: Some(_), .. } => from != to,
-        PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable => {
-            let is_incomparable = status == PaymentStatus::NotComparable;
+        PaymentStatus::Conflict { .. }
+        | PaymentStatus::NotComparable
+        | PaymentStatus::NeedsRenewal => {
+            let is_incomparable = is_incomparable(status);
             let Some((entry, _)) = fetch_other_entry(ledger, row, spelling, status).await? else {
                 return Ok(is_incomparable);
             };
@@ -123,8 +147,9 @@ async fn has_claimed_copy(
     ledger: &impl Ledger,
     row: &Row,
     status: PaymentStatus,
+    today: Option<Date>,
 ) -> Result<bool, ClientError> {
-    if !matches!(status, PaymentStatus::Conflict { .. } | PaymentStatus::NotComparable) {
+    if !matches!(status, PaymentStatus::Conflict { .. }) && !is_incomparable(status) {
         return Ok(false);
     }
     let id = row.reference.as_str();
@@ -133,7 +158,7 @@ async fn has_claimed_copy(
     let spelling = (claim.operation.get_transfer())
         .and_then(|(.., mask)| Reference::try_from(apply_spaces(id, mask)).ok());
     let Some(spelling) = spelling.filter(|own| *own != row.reference) else { return Ok(false) };
-    let subjects = [create_respelled_subject(row, spelling.clone())].into_iter();
+    let subjects = [create_respelled_subject(row, spelling.clone(), today)].into_iter();
     match ledger.read_statuses(subjects, position.height).await?[0] {
         PaymentStatus::Unused => {
             Ok(row.payment.from != row.payment.to && has_row_content(ledger, &claim, row))
@@ -147,6 +172,7 @@ async fn has_copy(
     ledger: &impl Ledger,
     row: &Row,
     statuses: &[PaymentStatus],
+    today: Option<Date>,
 ) -> Result<bool, ClientError> {
     let Some((&claim_status, statuses)) = statuses.split_first() else { return Ok(false) };
     for (spelling, &status) in list_unclaimed_spellings(&row.reference).iter().zip(statuses) {
@@ -154,7 +180,7 @@ async fn has_copy(
             return Ok(true);
         }
     }
-    has_claimed_copy(ledger, row, claim_status).await
+    has_claimed_copy(ledger, row, claim_status, today).await
 }
 
 /// Returns the indexes of those `rows` that are unused at `min_height` or later, and may be such copies.
@@ -163,11 +189,14 @@ pub(super) async fn find_spaced_copies(
     rows: &[Row],
     min_height: Height,
 ) -> Result<Vec<usize>, ClientError> {
+    let today = read_today(ledger, rows).await?;
     let list_subjects = |row: &Row| {
         let Some(id) = find_id(row) else { return Vec::new() };
         let others = (list_unclaimed_spellings(&row.reference).into_iter())
-            .map(|own| create_respelled_subject(row, own));
-        [create_claim(row, id).create_subject()].into_iter().chain(others).collect()
+            .map(|own| create_respelled_subject(row, own, today));
+        let mut claim = create_claim(row, id);
+        claim.terms.date = select_date(row, today);
+        [claim.create_subject()].into_iter().chain(others).collect()
     };
     let mut indexes = Vec::new();
     for (first_index, chunk) in (0..).step_by(CHUNK_LENGTH).zip(rows.chunks(CHUNK_LENGTH)) {
@@ -177,7 +206,7 @@ pub(super) async fn find_spaced_copies(
         let mut statuses = ledger.read_statuses(subjects, min_height).await?.into_iter();
         for ((index, row), count) in (first_index..).zip(chunk).zip(counts) {
             let statuses = Vec::from_iter(statuses.by_ref().take(count));
-            indexes.extend(has_copy(ledger, row, &statuses).await?.then_some(index));
+            indexes.extend(has_copy(ledger, row, &statuses, today).await?.then_some(index));
         }
     }
     let subjects = Vec::from_iter(indexes.iter().map(|&index| rows[index].create_subject()));

@@ -158,7 +158,7 @@ fn long_searches_pause_and_end_with_the_true_result() {
     let (history, position) = (create_repeated_payment(), EntryPosition { height: 7, index: 0 });
     assert_eq!(find_reference(&history, "PAID"), Ok(PaymentStatus::Settled(position)));
     assert_eq!(find_reference(&history, "OTHER"), Ok(PaymentStatus::Unused));
-    for (reference, expected) in [("PAID", Ok(position)), ("OTHER", Err(Refusal::NotAuthorized))] {
+    for (reference, expected) in [("PAID", Ok(Some(position))), ("OTHER", Ok(None))] {
         let credit = history.run_search(1, |search, progress| {
             search.find_credit(BankId(0), &reference.parse().unwrap(), progress)
         });
@@ -177,13 +177,13 @@ fn search_that_meets_a_gap_is_refused() {
 fn search_for_a_credit_passes_over_excluded_blocks() {
     // The last gap may hide a later credit.
     for (gap, expected) in
-        [(2..=4, Ok(7)), (4..=9, Err(Refusal::NotAuthorized)), (22..=30, Err(Refusal::TooOld))]
+        [(2..=4, Ok(Some(7))), (4..=9, Ok(None)), (22..=30, Err(Refusal::TooOld))]
     {
         let history = create_repeated_payment().exclude_heights(gap);
         let credit = history.run_search(1, |search, progress| {
             search.find_credit(BankId(0), &"PAID".parse().unwrap(), progress)
         });
-        assert_eq!(credit.map(|position| position.height), expected);
+        assert_eq!(credit.map(|position| position.map(|own| own.height)), expected);
     }
 }
 

@@ -369,6 +369,7 @@ impl TerminalService {
                     }
                     None => Ok(ReadKind::Credit {
                         access,
+                        absence: Refusal::NotAuthorized,
                         payer_bank,
                         reference,
                         certified_height,

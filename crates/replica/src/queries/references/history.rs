@@ -331,7 +331,7 @@ impl<'a> HistorySearch<'a> {
         payer_bank: BankId,
         reference: &Reference,
         progress: &mut SearchProgress,
-    ) -> Result<EntryPosition, ReadFailure> {
+    ) -> Result<Option<EntryPosition>, ReadFailure> {
         let access = self.access;
         let is_credit = |entry: &Entry| {
             entry.is_credit_with(payer_bank, reference)
@@ -349,10 +349,10 @@ impl<'a> HistorySearch<'a> {
                 if !reference.is_uuid() && self.has_excluded_block_from(height) {
                     return Err(Refusal::TooOld.into());
                 }
-                return Ok(EntryPosition { height, index: index as u32 });
+                return Ok(Some(EntryPosition { height, index: index as u32 }));
             }
         }
-        Err(Refusal::NotAuthorized.into())
+        Ok(None)
     }
 
     /// `status` is that of the records. Only a settlement replaces an imported one.
