@@ -11,7 +11,7 @@
 - **Cost:** Irregular ids no longer pay. Every transaction with a `TxId` or an `RtrId` as its reference needs one batched query first, an instant one too. One with spaces takes a second request and record.
   If that claim is pruned before it expires, other spellings stay `PDNG` with any content. We did not measure these.
 - **A regression:** A late return has a status under every reference, which we first took for a copy. `test_a_late_return_with_a_space_in_its_id_is_rejected` showed that.
-- **Still open:** The claim names one spelling, so the second of two different payments with such ids is protected only against an added space. A copy without spaces can race with one that has them.
+- **Still open:** The claim names one spelling, so the second of two different payments with such ids is protected only against an added space. A copy without spaces can race with one that has them, and today's dropped records are not searched for.
   A terminal of 0.5.0 makes no claim, so what it paid is found only without spaces, or with one or all of them doubled.
 - **Test:** `test_another_spelling_of_an_id_neither_pays_again_nor_is_rejected`, `test_a_file_pays_no_other_spelling_of_an_id` and `test_an_id_with_an_added_space_does_not_pay_again`.
-  `test_an_id_that_has_lost_or_moved_a_space_does_not_pay_again` and `test_concurrent_spellings_with_spaces_pay_once` fail without the claim.
+  `test_an_id_that_has_lost_or_moved_a_space_does_not_pay_again` and `test_concurrent_spellings_with_spaces_pay_once` fail without the claim. `test_an_id_that_has_lost_its_space_does_not_pay_again_beside_a_third_spelling` is expected to fail.

@@ -323,3 +323,11 @@ def test_other_spaces_are_compared_with_a_terminals_transfer_and_under_a_new_tag
     with run_gateway(network, bank=2) as url:
         assert Hub(url).read_statuses(format_payment("KEY30")) == ["PDNG NARR"]
         assert Hub(url).read_statuses(format_payment("KEY 29", amount=2)) == ["ACSC"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B818"))
+def test_an_id_that_has_lost_its_space_does_not_pay_again_beside_a_third_spelling(hubs):
+    other = format_payment_with_id("T HIRD31").replace(">Creditor<", ">Other<")
+    for message in (other, format_payment_with_id("THIRD 31")):
+        assert hubs[0].read_statuses(message) == ["ACSC"]
+    assert hubs[0].read_statuses(format_payment_with_id("THIRD31")) != ["ACSC"], "B818: paid twice"
