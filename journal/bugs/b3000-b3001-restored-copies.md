@@ -8,7 +8,7 @@
 
 **Cause.** `origin` was renewed once in each process, so the copy had the same bytes, and `rsync` left the file.
 
-**Fix.** It is replaced every second, without a sync. A copy from the last second before a stop can still go undetected in that way.
+**Fix.** It is replaced every second, and [synced](b3200-b3202-late-regressions.md). A copy from the last second before a stop can still go undetected in that way.
 
 ## B3001: one member's old copy disputed real blocks
 

@@ -4,6 +4,7 @@
 //! every second, so a copy also differs if it is written over the existing file. A snapshot of the
 //! volume keeps birth times, and only `marker_file` detects its rollback.
 
+use std::fs::Metadata;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
@@ -24,33 +25,42 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// In nanoseconds since the Unix epoch, or `None` if the file system records none.
-fn read_birth_time(path: &Path) -> io::Result<Option<u128>> {
-    let time = std::fs::metadata(path)?.created().ok();
-    Ok(time.and_then(|own| own.duration_since(UNIX_EPOCH).ok()).map(|own| own.as_nanos()))
+fn get_birth_time(metadata: Metadata) -> Option<u128> {
+    Some(metadata.created().ok()?.duration_since(UNIX_EPOCH).ok()?.as_nanos())
 }
 
 pub(crate) fn is_copy(data_directory: &Path) -> io::Result<bool> {
     let path = &data_directory.join(FILE_NAME);
-    let Some(bytes) = allow_missing(std::fs::read(path))? else { return Ok(false) };
+    // One handle gives the contents and the birth time, since a renewal may replace the file.
+    let Some(mut file) = allow_missing(std::fs::File::open(path))? else { return Ok(false) };
+    let mut bytes = Vec::new();
+    io::Read::read_to_end(&mut file, &mut bytes)?;
     let recorded = String::from_utf8_lossy(&bytes).parse::<u128>().ok();
-    Ok(recorded.zip(read_birth_time(path)?).is_some_and(|(recorded, actual)| recorded != actual))
+    let actual = get_birth_time(file.metadata()?);
+    Ok(recorded.zip(actual).is_some_and(|(recorded, actual)| recorded != actual))
 }
 
-/// It needs no sync: a power loss leaves an earlier file or an empty one, and neither marks a copy.
-fn write_origin(path: &Path) -> io::Result<()> {
+fn write_origin(
+    file_system: &dyn FileSystem,
+    path: &Path,
+    read_birth_time: impl FnOnce(&Path) -> io::Result<Option<u128>>,
+) -> io::Result<()> {
     let temporary_path = path.with_added_extension(AtomicFile::TEMPORARY_EXTENSION);
-    allow_missing(OsFileSystem.remove_file(&temporary_path))?;
-    let file = OsFileSystem.open_file(&temporary_path, OpenMode::Create)?;
+    allow_missing(file_system.remove_file(&temporary_path))?;
+    let file = file_system.open_file(&temporary_path, OpenMode::Create)?;
     let birth_time = read_birth_time(&temporary_path)?.map(|own| own.to_string());
     file.write_all_at(birth_time.unwrap_or_default().as_bytes(), 0)?;
-    OsFileSystem.rename_file(&temporary_path, path)
+    // A snapshot of the volume may have the new name, and an empty file marks no copy.
+    file.sync_data()?;
+    file_system.rename_file(&temporary_path, path)
 }
 
 /// Runs until the process ends.
 fn renew_origin(path: &Path) {
     let mut has_failed = false;
     loop {
-        let result = write_origin(path);
+        let result =
+            write_origin(&OsFileSystem, path, |own| std::fs::metadata(own).map(get_birth_time));
         if let (Err(error), false) = (&result, has_failed) {
             tracing::warn!(%error, "cannot write the file that detects a copy of the data directory");
         }
@@ -89,4 +99,16 @@ pub(super) fn check_origin(data_directory: &Path, status: Arc<StatusSource>) -> 
         renew_origin(&path);
     })?;
     Ok(true)
+}
+
+#[test]
+fn snapshot_of_the_volume_has_the_birth_time() {
+    let disk = wulan_storage::file_system::SimulatedFileSystem::new(0);
+    let (file_system, path): (Arc<dyn FileSystem>, _) =
+        (Arc::new(disk.clone()), Path::new("/origin"));
+    write_origin(&*file_system, path, |_| Ok(Some(7))).unwrap();
+    // Another file's sync can make the name durable.
+    file_system.sync_directory(Path::new("/")).unwrap();
+    disk.lose_power(1.0);
+    assert_eq!(file_system.read_file(path).unwrap(), b"7");
 }

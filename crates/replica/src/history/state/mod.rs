@@ -217,9 +217,11 @@ impl HistoryState {
     /// Returns whether the owner of `lane` must seal no requests. It also must not while one more
     /// window could close the lane.
     pub fn is_lane_over_quota(&self, lane: ReplicaId) -> bool {
+        // An observer has no lane.
+        let member = self.members.get(usize::from(lane));
         self.compute_usage_limit().is_some_and(|limit| {
             self.usage.count_lane_bytes(lane) > limit
-                || self.members[usize::from(lane)].excess_bytes > MAX_EXCESS_BYTES / 2
+                || member.is_some_and(|own| own.excess_bytes > MAX_EXCESS_BYTES / 2)
         })
     }
 

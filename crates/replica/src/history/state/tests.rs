@@ -380,3 +380,9 @@ fn correct_lanes_that_overshoot_after_each_pruning_stay_open() {
         assert!(late_count >= min_count, "late_count is {late_count} under version {version}");
     }
 }
+
+#[test]
+fn observer_is_never_over_the_quota() {
+    let policy = RetentionPolicy { quota_bytes: Some(10_000_000), ..create_policy(1, true) };
+    assert!(!Fixture::new(4, policy, 0).state.is_lane_over_quota(ReplicaId::MAX));
+}

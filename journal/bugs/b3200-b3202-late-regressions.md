@@ -1,0 +1,25 @@
+# B3200 to B3202: regressions of the fixes of B3000, B3001 and B3100
+
+**Found by** a model that tested those fixes on real processes and had not written them.
+
+## B3200: any quota stopped every observer (fixed)
+
+- **Symptom.** An observer panicked once a history quota was set, and again at each start.
+- **Cause.** B3100's fix read the own lane's excess by index, and an observer has no lane.
+- **Fix.** A missing lane has no excess.
+- **Test.** `observer_is_never_over_the_quota`, which fails without the fix. The finder's script passes.
+
+## B3201: a copy from a snapshot of XFS went undetected (fixed)
+
+- **Symptom.** Two members restored files from a snapshot that was taken without a freeze. Both voted, and a payment with a receipt was lost.
+- **Cause.** B3000's fix replaced `origin` without a sync. XFS made the new name durable before the contents, and an empty file marks no copy.
+- **Fix.** The contents are synced before the rename. `is_copy` also reads them and the birth time through one handle, since by the code an archive's read could race with a renewal. That race has no test.
+- **Cost.** One sync a second on a thread of its own, also while idle. It was not measured.
+- **Test.** `snapshot_of_the_volume_has_the_birth_time`, which fails without the fix. The finder's script passes.
+
+## B3202: an older copy keeps its abandoned blocks (open)
+
+- **Symptom.** A consortium continued from file copies, one of them older than the others, and skipped the `wulan rebuild-data` that the manual requires for that. That member's archive stayed stopped until pruning had passed its end. Its `find-payment` then showed an abandoned payment as settled.
+- **Cause.** Since B3001's fix, a proven loss records no restoration. But it shows only that the chain went on beyond the copy, not up to the archive's end.
+- **Why that fix stays.** B3001 withheld real blocks for good after one member's restore. No other fix was tried.
+- **Test.** It is [B1050](b1050-abandoned-chain-is-attested.md)'s state, an archive without a restoration, for which `stopped_archive_supplies_no_abandoned_block_below_a_gap` is expected to fail. No test has this trigger.
