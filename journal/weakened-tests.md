@@ -359,3 +359,16 @@ A model that had written none of these changes read each of them.
 | `an_expired_list_shows_no_reference_…`, `an_expired_list_is_not_paid_…`, and the two tests of a killed run (B812) | The pruned height or the faulty request is one later | As strict: the same rows are pruned or lost |
 | `nothing_is_sent_after_an_interrupt_…` (B812) | None, but the claim moved its interrupt from the first row's signature to the declaration's | **Weaker.** Restored, with the same 1.5 s after the interrupt. It now asserts which requests preceded it |
 | `an_interrupt_ends_the_wait_for_a_declaration` (B812) | None, but its lost request became the claim | **Weaker.** It now loses each request before the rows in turn |
+
+## Tests changed between ea04f8cb and ae971688
+
+A model that had changed none of them read every changed test, and found six weaker. A third model made these repairs, which have had no second reader.
+
+| Test | Gap | Now |
+|---|---|---|
+| `the_later_of_two_declarations_…` | It no longer reached the check of a shared row's date. | A new test has a killed copy with a shared row. It was not run without that check. |
+| `no_payment_is_made_twice_or_misreported` | Its interrupts came within 60 ms, and a first run's new claims took most of that. | They come within 120 ms. |
+| `test_a_message_outlasts_a_move_…` (B1044) | It gained waits, which hid a remaining case. | The former sequence is an expected failure again, and the README lists it. |
+| `test_oldest_block_of_a_restored_member_…` | It dropped the restored member's margin. | It asserts all four. |
+| `test_the_normal_spelling_of_an_id_…` (B1034) | It lost the transfer without a remittance. | It has both kinds. |
+| `test_cluster_continues_from_old_copies_…` | It waits for equal heights before the copies. | **Still weaker.** A copy that lacks a block must be restored again, as the manual says, and no test does that. |

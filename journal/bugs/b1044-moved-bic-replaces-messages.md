@@ -15,7 +15,7 @@ That read made `/health` answer 200 for up to 3 s after a stream had stopped at 
 
 **Cost.** A message may name another member on the receiving side. An idle gateway sends three queries every 2 s, as a busy one did. Two gateways can give one event different contents.
 
-**What remains.** A gateway that started after the move delivers a substitute, which has the sender's verified account and the whole document as its text. Passing the document on needs proof that the BIC was the sender's when it paid:
+**What remains.** A gateway that started after the move, or did not read the directory between the entry and the move, delivers a substitute, which has the sender's verified account and the whole document as its text. Passing the document on needs proof that the BIC was the sender's when it paid:
 
 | Option | Why not |
 |---|---|

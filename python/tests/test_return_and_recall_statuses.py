@@ -297,23 +297,25 @@ def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network,
 
 
 @pytest.mark.parametrize(
-    ("irregular", "normal"),
+    ("irregular", "normal", "remittance"),
     [
-        ("INV  80", "INV 80"),
-        ("INV 8  1", "INV 8 1"),
+        ("INV  80", "INV 80", "text"),
+        ("INV 8  1", "INV 8 1", "text"),
+        ("INV  8200", "INV 8200", ""),
         pytest.param(
             "INV   83",
             "INV 83",
+            "text",
             marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1034: no bound"),
         ),
     ],
 )
 def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(
-    network, hubs, irregular, normal
+    network, hubs, irregular, normal, remittance
 ):
     # Like release 0.5.0, the SDK pays the id as it is spelled.
     client = network.create_client()
-    client.submit_request(client.sign_transfer("0-5", "1-5", 500, "text", reference=irregular))
+    client.submit_request(client.sign_transfer("0-5", "1-5", 500, remittance, reference=irregular))
     wait_until(lambda: client.look_up_reference(irregular))
     assert hubs[0].read_statuses(format_payment(80, normal, has_uetr=False)) != ["ACSC"]
 

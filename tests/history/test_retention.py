@@ -123,9 +123,9 @@ def test_oldest_block_of_a_restored_member_follows_its_lost_remittances(tmp_path
 
         def is_restored():
             statuses = list(map(cluster.get_status, cluster.members))
-            # Member 1 has one of only two archives of coded blocks, so it has no margin.
-            margins = [own["fault_margin"] for own in statuses[1:]]
-            return margins == [0, 1, 1] and statuses[0]["member_health"] == ["healthy"] * 4
+            # Members 0 and 1 have the only two archives of coded blocks, so they have no margin.
+            margins = [own["fault_margin"] for own in statuses]
+            return margins == [0, 0, 1, 1] and statuses[0]["member_health"] == ["healthy"] * 4
 
         cluster.wait_until("all members are healthy", is_restored)
         assert len(cluster.read_remittances(0, "oldest")) >= 3

@@ -136,6 +136,23 @@ async fn a_concurrent_copy_that_was_killed_before_its_refusal_stays_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_killed_copy_does_not_take_a_shared_row_of_the_first_list_for_its_own() {
+    let harness = Harness::new();
+    let text =
+        add_titles("wages", "from,to,amount,reference\n0-1,1-1,10,INV-1\n0-1,1-1,20,000556\n");
+    let copy = text.replace(START_DATE, "2027-01-09").replace("000556", "556");
+    let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&copy).unwrap()).await;
+    begin_list(&harness, &text, &[]);
+    harness.ledger.0.lock().faults = [None, Some(Fault::LostReceipt)].into();
+    let run = plan.unwrap().pay_rows(&harness.ledger, std::future::pending(), &|_| {});
+    assert!(timeout(Duration::from_secs(1), run).await.is_err());
+    assert_eq!(harness.pay_text(&text).await, "settled settled");
+    let result = harness.pay_text(&copy).await;
+    assert!(result.contains(DATE_ERROR), "{result}");
+    assert_eq!(harness.ledger.compute_paid_total(), 30);
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_later_of_two_declarations_does_not_proceed_on_the_rows_of_the_earlier() {
     let harness = Harness::new();
     let text =

@@ -258,8 +258,13 @@ impl Simulation {
 
     async fn run_files(&mut self) {
         let jobs = Vec::from_iter((0..self.machines.len()).map(|_| {
+            // A first run sends its claims before its rows, and each request takes 10 ms.
             let [interrupt_ms, kill_ms] = [(); 2].map(|()| {
-                if self.random.random_bool(0.1) { self.random.random_range(0..60) } else { 600_000 }
+                if self.random.random_bool(0.1) {
+                    self.random.random_range(0..120)
+                } else {
+                    600_000
+                }
             });
             (
                 self.choose_text(),
