@@ -1,166 +1,142 @@
 # What the fixes of 0.6.0 cost
 
-**The replicas show no cost.** At 24,000 requests a second, 0.6.0 takes a median of 32.5 µs of CPU time for each request and replica, and 0.5.0 takes 32.6. Their ranges of latency and memory overlap,
-but latency varies so much between runs that only a large change would show.
+This page calls a difference a cost only if the ranges of the two commits' three runs do not overlap. The sizes of the differences are those of the medians.
 
-**Both gateways take more CPU time.** By the medians, the payer's takes 297 µs a message instead of 259 (15% more), and the payee's 52 instead of 39 (33% more).
-The payee's event comes 9 ms later at p50, and 24 ms later at p99. None of these ranges overlap. The latency of the pacs.002 changes by less than 1 ms at p50.
+**The main job shows no cost.** At 24,000 requests a second, 0.6.0 takes 32.9 µs of CPU time for each request and replica, and 0.5.0 takes 33.0. Their ranges of latency and memory overlap too,
+but one slow run of 0.5.0 widens its ranges so much that only a large change would show.
 
-No run of the current comparison failed. One gateway run of [the earlier comparison](#earlier-comparison-573bb125) did, and its cause is still not known.
+**Both gateways take more CPU time.** The payer's takes 317 µs a message instead of 260 (22% more), and the payee's 53 instead of 39 (36% more).
+The payee's event comes 13 ms later at p50, and about 32 ms later at p99. The ranges of the pacs.002's latency overlap.
 
-## Current comparison: 7a9927fe
+**With feeds, p99 is slightly higher:** by 1.5 ms for the payers, and by 2.6 ms for the slowest feed.
 
-Release 0.5.0 (50cf523a, rules version 5) and 7a9927fe (0.6.0 before its release, rules version 6) ran alternately, three times each, as release builds, with no warm-up run. No run is left out.
-Each run took 103 to 105 s, for three parts. Their workloads and commands are those of the earlier comparison: [the main job](#the-main-job), [feeds](#feeds) and [the gateway](#the-gateway).
+No run of the current comparison failed. One gateway run of [the first comparison](#earlier-comparison-573bb125) did, and its cause is still not known.
+
+## Current comparison: aa818505
+
+Release 0.5.0 (50cf523a) and aa818505 (0.6.0 before its release) ran alternately, three times each, as release builds, with no warm-up run. No run is left out. Each run took 104 to 105 s, for three parts.
 All processes shared one otherwise idle virtual machine with 32 AMD EPYC cores without AVX-512 IFMA. Data was on tmpfs, and delays were emulated.
-It was another instance than that of the earlier comparison, so the two do not show what changed between 573bb125 and 7a9927fe.
 
-The machine's host had other tenants. *Steal time* is how long the cores waited for the host, out of about 3,300 core-seconds a run. Each commit had one run with more than 2 s of it.
+```sh
+cargo build --release --bins --example hub_load
+target/release/wulan lab run /dev/shm/steps.toml --retention-s 10 --output-directory /dev/shm/steps
+target/release/wulan lab run scenarios/feeds.toml --replicas 4 --rate-scale 0.5 --retention-s 10 --output-directory /dev/shm/feeds
+TMPDIR=/dev/shm scripts/measure_gateway.py --duration-s 8
+```
+
+[Where the time goes](where-the-time-goes.md#repeating-it) has the command that writes `steps.toml`.
+
+The machine's host had other tenants. *Steal time* is how long the cores waited for the host, out of about 3,300 core-seconds a run.
 
 | Steal time in runs 1, 2 and 3, s | 0.5.0 | 0.6.0 |
 |---|---|---|
-| The main job | 2; 1; **47** | 1; **37**; 0 |
-| Feeds | 0; 1; 0 | 0; 1; 1 |
-| The gateway | 0; 0; 0 | 0; 0; 0 |
+| The main job | 1.8; 2.7; 2.2 | 1.1; 5.5; **20.6** |
+| Feeds | 0.1; 0.1; 0.2 | 0.1; 0.3; 0.1 |
+| The gateway | 0.0; 0.1; 0.1 | 0.1; 0.1; 0.1 |
 
-### The main job at 7a9927fe
+### The main job at aa818505
 
-31 replicas served 40,000 terminals at a round trip of 20 ms. Every history check passed, and no request was refused or stayed unanswered.
+31 replicas served 40,000 terminals, which sent signed 1 KB transfers with references. The round trip was 20 ms, the policy `learned`, and the retention 10 s. A ramp of 10 s led to the two steps below.
+Every history check passed, and no request was refused or stayed unanswered.
 
 | Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
 |---|---|---|
 | **24,000 offered a second, for 15 s** | | |
-| p50, ms | 533; 208; 268 | 212; 257; 201 |
-| p99, ms | 1,606; 377; 469 | 420; 438; 363 |
-| Saved a second | 24,365; 24,110; 24,057 | 24,115; 24,063; 24,093 |
-| CPU time, µs a request and replica | 35.1; 32.6; 32.3 | 32.6; 32.5; 32.4 |
-| Peak memory of the largest replica, MB | 847; 771; 784 | 776; 793; 776 |
+| p50, ms | 635; 254; 245 | 246; 257; 291 |
+| p99, ms | 1,655; 475; 457 | 502; 471; 532 |
+| Saved a second | 24,518; 24,078; 24,132 | 24,140; 24,118; 24,180 |
+| CPU time, µs a request and replica | 34.8; 33.0; 32.9 | 32.9; 32.9; 33.0 |
+| Peak memory of the largest replica, MB | 878; 788; 781 | 788; 796; 796 |
+| Time under `zyzzyva`; the rest is `hotstuff2` | 86%; 100%; 100% | 100%; 100%; 100% |
 | **32,000 offered a second, for 10 s** | | |
-| p50, ms | 1,049; 440; 713 | 420; 885; 426 |
-| p99, ms | 2,048; 905; 1,188 | 737; 1,376; 786 |
-| Saved a second | 27,068; 30,400; 29,104 | 31,278; 29,687; 31,268 |
-| CPU time, µs a request and replica | 32.6; 27.5; 28.2 | 26.7; 27.9; 26.7 |
-| Peak memory of the largest replica, MB | 983; 935; 956 | 938; 1,003; 956 |
-| Time under `zyzzyva`; the rest is `hotstuff2` | 66%; 100%; 55% | 100%; 58%; 100% |
+| p50, ms | 1,229; 672; 639 | 696; 782; 1,040 |
+| p99, ms | 3,293; 1,180; 1,106 | 1,204; 1,278; 1,671 |
+| Saved a second | 26,286; 29,968; 29,603 | 30,576; 30,100; 28,468 |
+| CPU time, µs a request and replica | 33.4; 28.1; 28.5 | 27.6; 28.1; 29.8 |
+| Peak memory of the largest replica, MB | 1,021; 950; 941 | 983; 993; 987 |
+| Time under `zyzzyva`; the rest is `hotstuff2` | 87%; 74%; 75% | 62%; 64%; 56% |
 
-At 24,000 a second, all runs used `zyzzyva`. 0.6.0 was faster in two pairs, and slower in the second, in which it had the steal time. The ranges overlap, so these runs show no gain either.
-As in the earlier comparison, steal time does not explain the slow first run of 0.5.0. That run was also the first on the machine, directly after the builds.
+All ranges of latency, rate, CPU time and memory overlap. At 32,000 a second, those of latency and memory overlap only because of the first run of 0.5.0: its other two runs were faster and took less memory than every run of 0.6.0.
+That first run was the first on the machine, directly after the builds. It was slow in both earlier comparisons too, and steal time does not explain it. The slowest run of 0.6.0 had the most steal time.
 
-At 32,000 offered a second, p99 stayed under 1 s in two runs of 0.6.0 and in one of 0.5.0. **No run saved the whole offered rate** within that step, so none shows that the rate can be sustained.
+**Neither commit held 32,000 a second.** No run saved the whole offered rate within that step, and every p99 was above 1 s. In that step, 0.6.0 spent more time under `hotstuff2` in every run.
 
-### Feeds at 7a9927fe
+### Feeds at aa818505
 
-Four replicas took 30,000 transfers a second for 12 s at a round trip of 20 ms, all under `leaderless`. No request was refused or stayed unanswered, and every check passed.
+Four replicas took 30,000 transfers a second for 12 s at a round trip of 20 ms, all under `leaderless`, and every bank followed its feed. No request was refused or stayed unanswered, and every check passed.
 
 | Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
 |---|---|---|
-| The payers' p50, ms | 33.5; 33.8; 34.8 | 34.3; 36.1; 34.8 |
-| The payers' p99, ms | 43.3; 43.8; 46.1 | 44.5; 48.1; 45.6 |
-| The slowest feed's p99, ms | 53.8; 54.5; 56.6 | 55.0; 59.1; 56.3 |
-| CPU time, µs a request and replica | 82.0; 82.0; 81.3 | 80.7; 82.9; 81.9 |
-| Peak memory of the largest replica, MB | 1,625; 1,631; 1,627 | 1,628; 1,624; 1,625 |
+| The payers' p50, ms | 34.3; 33.3; 34.6 | 34.6; 35.6; 35.6 |
+| The payers' p99, ms | 44.8; 43.5; 45.1 | **46.1; 46.6; 46.3** |
+| The slowest feed's p99, ms | 55.0; 53.5; 56.3 | **57.6; 57.9; 56.6** |
+| CPU time, µs a request and replica | 83.5; 82.0; 83.4 | 83.1; 85.0; 85.2 |
+| Peak memory of the largest replica, MB | 1,627.0; 1,625.4; 1,628.1 | 1,624.4; 1,624.6; 1,624.5 |
 
-The median latencies of 0.6.0 are 1 to 2 ms higher, and all ranges overlap. With both commits, the feed's p99 is 10.5 to 11 ms above the payers'. The larger differences of the earlier comparison did not recur.
+In each bold row, the best run of 0.6.0 is worse than the worst of 0.5.0, but only by 1.0 and 0.3 ms. The ranges of p50 meet at 34.6 ms, and those of CPU time overlap.
 
-### The gateway at 7a9927fe
+### The gateway at aa818505
 
 Two gateways shared 8 cores beside four replicas, at a round trip of 200 ms. They took 15,000 instant pacs.008 a second for 8 s. All six runs succeeded.
 
 | Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
 |---|---|---|
-| From due to the pacs.002, p50, ms | 426; 426; 426 | 426; 427; 427 |
-| Its p99 | 439; 437; 439 | 443; 441; 439 |
+| From due to the pacs.002, p50, ms | 425.7; 425.9; 427.8 | 427.2; 427.3; 428.0 |
+| Its p99 | 437.6; 445.0; 443.2 | 442.1; 442.5; 442.5 |
+| From due to the payee's event, p50, ms | 433.0; 432.7; 437.5 | **443.3; 453.3; 446.2** |
+| Its p99 | 448.2; 458.0; 458.6 | **466.2; 518.7; 489.5** |
+| CPU time of the payer's gateway, µs a message | 259; 260; 285 | **315; 326; 317** |
+| CPU time of the payee's gateway, µs a message | 39; 38; 43 | **52; 55; 53** |
+
+In each bold row, the best run of 0.6.0 is worse than the worst of 0.5.0. The event's p50 is 16 to 26 ms above that of the pacs.002, against 7 to 10.
+
+## Earlier comparisons
+
+Two earlier builds of 0.6.0 were compared with 0.5.0 by the same method and commands. Each comparison had another instance of such a machine, so they do not show what changed between the builds.
+
+### Earlier comparison: 7a9927fe
+
+No run failed, no request was refused or stayed unanswered, and every check passed. The main job had 47 s of steal time in the third run of 0.5.0, and 37 s in the second of 7a9927fe. No other part of a run had more than 2 s.
+
+| Runs 1, 2 and 3 | 0.5.0 | 7a9927fe |
+|---|---|---|
+| At 24,000 a second: p99, ms | 1,606; 377; 469 | 420; 438; 363 |
+| At 24,000 a second: CPU time, µs a request and replica | 35.1; 32.6; 32.3 | 32.6; 32.5; 32.4 |
+| At 32,000 a second: p99, ms | 2,048; 905; 1,188 | 737; 1,376; 786 |
+| At 32,000 a second: saved a second | 27,068; 30,400; 29,104 | 31,278; 29,687; 31,268 |
+| Feeds: the payers' p99, ms | 43.3; 43.8; 46.1 | 44.5; 48.1; 45.6 |
+| Feeds: the slowest feed's p99, ms | 53.8; 54.5; 56.6 | 55.0; 59.1; 56.3 |
 | From due to the payee's event, p50, ms | 434; 435; 433 | **446; 443; 442** |
 | Its p99 | 453; 454; 452 | **535; 477; 475** |
 | CPU time of the payer's gateway, µs a message | 259; 272; 255 | **302; 295; 297** |
 | CPU time of the payee's gateway, µs a message | 39; 43; 38 | **53; 51; 52** |
 
-In each bold row, the best run of 0.6.0 is worse than the worst of 0.5.0, and this part had under 1 s of steal time in every run. The earlier comparison could not show the cost in the payer's gateway, because its ranges overlapped.
-The event's p50 is 15 to 20 ms above that of the pacs.002, against 7 to 9.
+The bold rows are costs: the payer's gateway took 15% more CPU time, and the payee's 33% more. The ranges of the main job and of feeds overlapped.
 
-## Earlier comparison: 573bb125
+### Earlier comparison: 573bb125
 
-In this section, 0.6.0 means 573bb125. [Where the time goes](where-the-time-goes.md) analyses these runs.
+[Where the time goes](where-the-time-goes.md) analyses these runs. Steal time was higher for 573bb125 in each pair, and took a sixth of the 3,700 core-seconds of its third run.
 
-### Method
-
-Release 0.5.0 (50cf523a, rules version 5) and 573bb125 (0.6.0 before its release, rules version 6) ran alternately, three times each, as release builds. No run is left out.
-Each run took about 2 minutes, for the three parts below. All processes shared one otherwise idle virtual machine with 32 AMD EPYC cores without AVX-512 IFMA. Data was on tmpfs, and delays were emulated.
-
-The machine's host had other tenants. *Steal time* is how long the cores waited for the host during all three parts of a run, out of about 3,700 core-seconds. It was higher for 0.6.0 in each pair.
-
-| Run | 1 | 2 | 3 |
-|---|---|---|---|
-| Steal time of 0.5.0, s | 7 | 31 | 203 |
-| Steal time of 0.6.0, s | 112 | 66 | **652** |
-
-### The main job
-
-31 replicas served 40,000 terminals, which sent signed 1 KB transfers with references. The round trip was 20 ms, the policy `learned`, and the retention 10 s.
-A ramp of 10 s led to 15 s at 24,000 a second, and then to 10 s at 32,000. [Where the time goes](where-the-time-goes.md#repeating-it) has the command. Every history check passed.
-
-| Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
+| Runs 1, 2 and 3 | 0.5.0 | 573bb125 |
 |---|---|---|
-| **24,000 offered a second** | | |
-| p50, ms | 403; 241; 799 | 354; 218; 1,458 |
-| p99, ms | 1,262; 418; 1,589 | 651; 356; 3,195 |
-| Saved a second | 24,443; 24,068; 23,790 | 24,189; 24,059; 22,583 |
-| Refused | 0; 0; 0 | 0; 0; 385 |
-| CPU time, µs a request and replica | 34.3; 32.5; 30.5 | 32.6; 32.5; 30.1 |
-| Peak memory of the largest replica, MB | 848; 775; 855 | 809; 782; 900 |
-| **32,000 offered a second** | | |
-| p50, ms | 1,221; 709; 1,040 | 983; 672; 2,294 |
-| p99, ms | 3,342; 1,688; 1,876 | 1,630; 1,204; infinite |
-| Saved a second | 25,348; 28,244; 30,026 | 28,486; 29,611; 24,129 |
-| Refused | 0; 0; 0 | 0; 0; 43,015 |
-| CPU time, µs a request and replica | 34.9; 29.2; 26.4 | 28.8; 28.0; 28.9 |
-| Peak memory of the largest replica, MB | 1,006; 975; 977 | 975; 944; 992 |
-
-No request stayed unanswered. 0.6.0 was faster in two pairs, and much slower in the third, in which it lost a sixth of its cores' time. 0.5.0 had no run with that much steal time,
-so these runs do not show whether it would have refused requests too. Steal time does not explain the slow first run of 0.5.0.
-
-**Neither commit held 32,000 a second with p99 under 1 s.** [The earlier figure](../docs/performance.md#one-machine) for 0.5.0 came from steps of 6 s, on another instance of such a machine.
-
-### Feeds
-
-Four replicas took 30,000 transfers a second for 12 s at a round trip of 20 ms, and every bank followed its feed. Every request was saved, and every check passed.
-
-```sh
-wulan lab run scenarios/feeds.toml --replicas 4 --rate-scale 0.5 --retention-s 10 --output-directory /dev/shm/feeds
-```
-
-| Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
-|---|---|---|
-| The payers' p50, ms | 35; 34; 36 | 37; 39; 90 |
-| The payers' p99, ms | 49; 47; 49 | 49; 72; 150 |
-| The slowest feed's p99, ms | 61; 57; 60 | 61; 86; 168 |
-| CPU time, µs a request and replica | 83; 81; 81 | 84; 83; 78 |
-| Peak memory of the largest replica, MB | 1,627; 1,655; 1,627 | 1,626; 1,622; 1,624 |
-
-The feed's p99 is 12 to 18 ms above the payers', against 10 to 12. The payers' p50 is higher in all three runs of 0.6.0, by 2 and 5 ms in the first two. These runs cannot separate that from the steal time.
-In the third, the load generator lagged by 30 ms at p99, and the learner chose `zyzzyva`. All others ran under `leaderless`.
-
-### The gateway
-
-Two gateways shared 8 cores beside four replicas, at a round trip of 200 ms. They took 15,000 instant pacs.008 a second for 8 s.
-
-```sh
-cargo build --release --bins --example hub_load && TMPDIR=/dev/shm scripts/measure_gateway.py --duration-s 8
-```
-
-| Runs 1, 2 and 3 | 0.5.0 | 0.6.0 |
-|---|---|---|
-| From due to the pacs.002, p50, ms | 427; 426; 446 | 428; 431; failed |
-| Its p99 | 440; 441; 1,066 | 448; 536; failed |
-| From due to the payee's event, p50, ms | 438; 436; 491 | **464; 534**; failed |
-| Its p99 | 459; 454; 1,277 | 551; 684; failed |
+| Steal time of the whole run, s | 7; 31; 203 | 112; 66; 652 |
+| At 24,000 a second: p99, ms | 1,262; 418; 1,589 | 651; 356; 3,195 |
+| At 24,000 a second: CPU time, µs a request and replica | 34.3; 32.5; 30.5 | 32.6; 32.5; 30.1 |
+| At 32,000 a second: p99, ms | 3,342; 1,688; 1,876 | 1,630; 1,204; infinite |
+| At 32,000 a second: saved a second | 25,348; 28,244; 30,026 | 28,486; 29,611; 24,129 |
+| From due to the payee's event, p50, ms | 438; 436; 491 | 464; 534; failed |
 | CPU time of the payer's gateway, µs a message | 288; 268; 340 | 301; 333; failed |
 | CPU time of the payee's gateway, µs a message | 45; 42; 48 | **59; 67**; failed |
 
-The payee's gateway takes 31 and 49% more CPU time than the median of 0.5.0, and more than 0.5.0 took at a higher steal time. The event's p50 is 36 and 103 ms above that of the pacs.002, against 9 to 45.
-0.6.0 checks received documents more strictly and orders the events, but no profile shows which change takes the time.
+Every history check passed, and no request stayed unanswered. The third run of 573bb125 had two failures:
 
-The run with the most steal time failed before it printed a latency: a message got no `ACSC`, or its HTTP request failed. The script discards the error's text, so it is not known which. That run was not repeated with 573bb125.
+- The main job refused 385 requests at 24,000 a second, and 43,015 at 32,000. No run of 0.5.0 had that much steal time, so it is not known whether it would have refused requests too.
+- The gateway's part failed before it printed a latency: a message got no `ACSC`, or its HTTP request failed. The script then discarded the error's text, so it is not known which. That run was not repeated with 573bb125.
+
+#### Feeds
+
+The payers' p50 was 37, 39 and 90 ms with 573bb125, and 35, 34 and 36 with 0.5.0. These runs cannot separate that difference from the steal time.
+In the third run of 573bb125, the load generator lagged by 30 ms at p99, and the learner chose `zyzzyva`. All others ran under `leaderless`.
 
 ## Not measured
 
@@ -168,5 +144,5 @@ The run with the most steal time failed before it printed a latency: a message g
 - Feeds at 31 replicas, and the gateway with acceptance, returns or recalls.
 - Payment files, statements, audits, archives, catch-up, and the Python package.
 - A cluster with both releases, and 0.6.0 under rules version 5.
-- Which changes take the gateways' additional CPU time. No profile was recorded.
-- The commits after 7a9927fe.
+- Which changes take the gateways' additional CPU time, or raise p99 with feeds. No profile was recorded.
+- The commits after aa818505.
