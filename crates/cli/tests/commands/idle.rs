@@ -30,8 +30,12 @@ fn idle_cluster_proves_an_expiry_that_its_ledger_time_has_not_reached() {
     let mut expires_at = 0;
     wait_until("ledger time is 2 s old on an idle replica", || {
         let status = run_wulan(path, "status", 0);
-        expires_at = status["ledger_time"].as_u64().unwrap() + 1_000_000;
-        status["is_idle"] == true && status["time"].as_u64().unwrap() > expires_at + 1_000_000
+        let ledger_time = status["ledger_time"].as_u64().unwrap();
+        expires_at = ledger_time + 1_000_000;
+        // A status from before the first transfer has no ledger time.
+        ledger_time > 0
+            && status["is_idle"] == true
+            && status["time"].as_u64().unwrap() > expires_at + 1_000_000
     });
     let lookup = format!("lookup {terminal}:{}", expires_at - 30_000_000);
     assert_eq!(run_wulan(path, &lookup, 3)["status"], "never_executed");

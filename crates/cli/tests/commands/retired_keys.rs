@@ -182,9 +182,14 @@ fn create_home_behind_its_change(path: &Path) {
 
 #[test]
 fn an_audit_waits_for_the_block_of_a_stored_key_change() {
-    let directory = tempfile::tempdir().unwrap();
+    // If bank 0 fetched its last block, the certificate lacks the retired key, and the audit passes.
+    let mut directories = (0..5).map(|_| tempfile::tempdir().unwrap());
+    let directory = directories.find(|own| {
+        create_home_behind_its_change(own.path());
+        !create_command(own.path(), "audit").output().unwrap().status.success()
+    });
+    let directory = directory.expect("each audit accepts a block that a retired key has signed");
     let path = directory.path();
-    create_home_behind_its_change(path);
     // Nothing on this disk tells its last block from a forgery.
     run_wulan(path, "audit", 5);
 
