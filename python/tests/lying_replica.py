@@ -93,16 +93,23 @@ def write_frame(stream, message):
 class LyingReplica:
     """It denies half of the lookups, or answers them with an old, another or an invented answer."""
 
+    query_numbers = LOOKUPS
+
     def __init__(self, home: Path, cluster_id: bytes, seed: int):
         """The cluster must be stopped, since its replica moves to another address."""
         self.generator, self.cluster_id = random.Random(seed), cluster_id
         self.lie_counts = collections.Counter()
         # By the number of the kind, and then by the whole kind, the first true answer.
         self.answers = collections.defaultdict(dict)
+        # By kind, the latest true refusal.
+        self.refusals = {}
         self.context, config = create_server_context(home), home / "config.toml"
         pattern = r'(?m)(?<=^client_listen_address = ")127.0.0.1:(\d+)'
         self.port = int(re.search(pattern, config.read_text())[1])
         config.write_text(re.sub(pattern, f"{REPLICA_HOST}:{self.port}", config.read_text()))
+
+    def is_lie_due(self, kind):
+        return self.generator.random() < 0.5
 
     def create_lie(self, kind):
         """Return the type of a false reply to `kind`, and its bytes after the digest."""
@@ -124,6 +131,8 @@ class LyingReplica:
             while reply := await read_frame(replica):
                 if reply[0] == ANSWER_MESSAGE and (kind := kinds.pop(reply[1:33], None)):
                     self.answers[kind[0]].setdefault(kind, reply[33:])
+                elif reply[0] == REFUSAL_MESSAGE and (kind := kinds.pop(reply[1:33], None)):
+                    self.refusals[kind] = reply[33]
                 write_frame(terminal, reply)
         terminal.writer.close()
 
@@ -131,9 +140,9 @@ class LyingReplica:
         while message := await read_frame(terminal):
             # A query has a key and a time before its kind, and a signature after it.
             kind = message[41:-64]
-            if message[0] == QUERY_MESSAGE and kind[0] in LOOKUPS:
+            if message[0] == QUERY_MESSAGE and kind[0] in self.query_numbers:
                 digest = hashlib.sha256(b"\5query" + self.cluster_id + message[1:-64]).digest()
-                if self.generator.random() < 0.5:
+                if self.is_lie_due(kind):
                     message_type, content = self.create_lie(kind)
                     write_frame(terminal, bytes([message_type]) + digest + content)
                     self.lie_counts[kind[0]] += 1

@@ -2,11 +2,13 @@
 
 import datetime
 
+import pytest
 from hub import Hub, read_final_statuses, run_hub_cluster
-from iso_messages import CREATION_TIME, format_pacs_008
+from iso_messages import BICS, CREATION_TIME, format_pacs_008
 from local_cluster import run_cluster, wait_until
 from lying_replica import CREDIT, LyingReplica
 from test_originals import format_ids, format_return, format_returns
+from test_return_and_recall_statuses import change_directory
 
 NUMBERS = range(1, 41)
 
@@ -33,7 +35,8 @@ def test_a_settled_return_needs_no_search_for_its_credit(tmp_path):
         wait_until(is_repeated_without_search)
 
 
-def test_a_repeat_with_a_later_date_is_sent_to_renew_its_record(tmp_path):
+@pytest.mark.parametrize("case", ["valid", "malformed", "moved agent"])
+def test_a_repeat_with_a_later_date_is_sent_to_renew_its_record(tmp_path, case):
     today = datetime.date.fromisoformat(CREATION_TIME[:10])
     repeat = format_returns(format_return(format_ids(number=1), return_id="R1"))
     first = repeat.replace(f"Dt>{today}<", f"Dt>{today - datetime.timedelta(days=1)}<")
@@ -49,6 +52,11 @@ def test_a_repeat_with_a_later_date_is_sent_to_renew_its_record(tmp_path):
         assert read_final_statuses(payee, first) == ["ACSC"]
         wait_until(lambda: network.create_client(1).look_up_reference("R1"))
         wait_until(lambda: count_records() == 1)
+        if case == "malformed":
+            repeat = repeat.replace("</RtrId>", "</RtrId><IntrBkSttlmDt>x</IntrBkSttlmDt>")
+        elif case == "moved agent":
+            # The search for the credit then fails.
+            change_directory(network, tmp_path / "move", "--set", f"{BICS[0]}=3-5")
         assert read_final_statuses(payee, repeat) == ["ACSC"]
         # A renewal adds a copy of the record.
         wait_until(lambda: count_records() == 2)

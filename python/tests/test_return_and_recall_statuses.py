@@ -5,7 +5,7 @@ import re
 import time
 
 import pytest
-from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
+from hub import Hub, format_followup, read_final_statuses, run_gateway, run_hub_cluster
 from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
 from local_cluster import wait_until
 from test_originals import (
@@ -278,13 +278,29 @@ def test_a_credit_is_found_after_its_payers_agent_has_moved(network, hubs, tmp_p
     assert hubs[1].read_statuses(format_about(ENQUIRY, ids, format_parties(2, 1))) == ["PDNG NOOR"]
 
 
-@pytest.mark.xfail(strict=True, reason="B1035: the ledger keeps no earlier directory")
-def test_a_credit_is_found_by_name_after_its_payers_agent_has_moved(network, hubs, tmp_path):
-    change_directory(network, tmp_path / "add", "--set", "JJJJESMMXXX=0-8")
+@pytest.fixture(scope="module")
+def moved_agent_enquiry(network, hubs, tmp_path_factory):
+    """An enquiry by UETR about a credit to bank 1, whose payer's BIC has moved from bank 0 to 2."""
+    directory = tmp_path_factory.mktemp("directory")
+    change_directory(network, directory / "add", "--set", "JJJJESMMXXX=0-8")
     hubs[0].post_message(format_payment(132).replace(BICS[0], "JJJJESMMXXX"))
-    change_directory(network, tmp_path / "move", "--set", "JJJJESMMXXX=2-7")
-    enquiry = format_followup(ENQUIRY, 132, payer=0).replace(BICS[0], "JJJJESMMXXX")
-    assert hubs[1].read_statuses(enquiry) == ["ACSC"]
+    change_directory(network, directory / "move", "--set", "JJJJESMMXXX=2-7")
+    return format_followup(ENQUIRY, 132, payer=0).replace(BICS[0], "JJJJESMMXXX")
+
+
+def test_a_credit_is_found_by_name_after_its_payers_agent_has_moved(hubs, moved_agent_enquiry):
+    assert hubs[1].read_statuses(moved_agent_enquiry) == ["ACSC"]
+    # Bank 0 no longer had the BIC at the time of this credit.
+    settle_payment(hubs, 133)
+    later = moved_agent_enquiry.replace(create_uetr(132), create_uetr(133))
+    assert hubs[1].read_statuses(later) == ["PDNG NOOR"]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B1035"))
+def test_a_new_gateway_finds_a_credit_whose_payers_agent_has_moved(network, moved_agent_enquiry):
+    with run_gateway(network, bank=1) as url:
+        statuses = Hub(url).read_statuses(moved_agent_enquiry)
+    assert statuses == ["ACSC"], "B1035: the ledger keeps no earlier directory"
 
 
 def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network, hubs):

@@ -1,6 +1,6 @@
 //! The directory's earlier entries that this process has read. The ledger keeps only the present ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
 use wulan_types::{AccountId, AgentDirectory, AgentId, BankId, Micros};
 
@@ -32,6 +32,12 @@ impl FormerAgents {
             }
         }
         self.0.drain(..self.0.len().saturating_sub(MAX_MOVE_COUNT));
+    }
+
+    /// Lists the banks that have lost any branch of `bic`.
+    pub fn list_banks(&self, bic: &str) -> BTreeSet<BankId> {
+        let is_branch = |own: &&AgentMove| matches!(&own.agent, AgentId::Bic(other) if other.as_str().get(..8) == bic.get(..8));
+        self.0.iter().filter(is_branch).map(|own| own.former_account.bank).collect()
     }
 
     /// Returns `directory` with the identifiers that `bank` has lost since `time`, if there are any.

@@ -41,7 +41,7 @@ pub(crate) struct Settings {
     pub account_map: AccountMap,
     /// The first identifier of each account in the directory.
     pub agents: HashMap<AccountId, AgentId>,
-    former_agents: FormerAgents,
+    pub former_agents: FormerAgents,
     /// When the read began.
     read_at: Instant,
     /// The Unix time at which they reach [`CURRENT_AGE`].

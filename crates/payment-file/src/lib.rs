@@ -23,7 +23,7 @@ pub use output::{
 pub use payment::{
     Action, Answer, Claim, ClusterLedger, Code, DebitQuery, Derivation, Ledger, OfferedRow, Plan,
     Progress, Report, RowCounts, RowResult, RowStatus, StopReason, find_recorded_result, is_unpaid,
-    pay_transaction, preview_statuses,
+    pay_transaction, preview_statuses, renew_return_result,
 };
 
 /// Why a run paid nothing. Rows of earlier runs may be paid.

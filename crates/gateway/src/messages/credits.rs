@@ -4,7 +4,7 @@ use anyhow::Result;
 use wulan_payment_file::RowResult;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{DerivedReturn, Original, lacks_transaction_id};
-use wulan_types::{Outcome, Receipt};
+use wulan_types::{Outcome, Receipt, Reference};
 
 use super::MessageRun;
 use super::originals::{Miss, PaymentKind, may_be_reused};
@@ -55,12 +55,12 @@ impl MessageRun {
         Ok(Err(Miss::OtherEntry(Fault::new(UNKNOWN_ORIGINAL, message))))
     }
 
-    /// Returns the result of a copy that has claimed its reference. It needs no directory: the claim
+    /// Returns the reference that a copy has claimed, and its result. It needs no directory: the claim
     /// covers the agents as they are written.
     pub(super) async fn find_claimed_result(
         &self,
         DerivedReturn { input, original }: &DerivedReturn,
-    ) -> Result<Option<RowResult>> {
+    ) -> Result<Option<(Reference, RowResult)>> {
         let credits = match original.position {
             Some(position) => vec![self.fetch_row(original, position).await?],
             None => self.search_all_banks(original).await?,

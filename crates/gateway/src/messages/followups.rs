@@ -3,7 +3,7 @@
 use anyhow::Result;
 use jiff::Timestamp;
 use wulan_payment_file::RowStatus;
-use wulan_payment_file::iso20022::fault::Fault;
+use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
     Followup, MessageKind, Original, StatusCode, TransactionStatus,
 };
@@ -51,6 +51,12 @@ impl MessageRun {
             original.clone()
         };
         let mut found = self.find_payment(original, first_kind, needs_entry).await?;
+        if first_kind == PaymentKind::Transfer
+            && matches!(found, Err(Miss::Absent(_)))
+            && let Some(credit) = self.find_credit_of_former_agent(original).await?
+        {
+            found = Ok(credit);
+        }
         if kind.is_none() {
             found = self.prefer_return(original, found).await?;
         }
@@ -142,9 +148,24 @@ impl MessageRun {
         decline_reason: Option<ReturnReason>,
     ) -> Result<TransactionStatus> {
         let now = Timestamp::now().as_microsecond().unsigned_abs();
-        let reservation = match self.service.reservations.find_reservation(original, now) {
+        let bank = self.service.terminal.get_bank();
+        let is_debit = |receipt: &Receipt| {
+            receipt.proof.entry.operation.get_transfer().is_none_or(|(_, to, _)| to.bank != bank)
+        };
+        // The index has no message that could confirm an agent of another bank.
+        let indexed = self.service.reservations.find_reservation(original, now);
+        let reservation = match indexed.filter(|_| original.payee_bank == Some(bank)) {
             Some(reservation) => reservation,
             None => match self.find_answered_credit(original).await? {
+                Ok(receipt) if is_debit(&receipt) => {
+                    let message = format!(
+                        "the payment at {} is no credit to bank {bank}",
+                        receipt.get_position()
+                    );
+                    return Ok(
+                        Miss::OtherEntry(Fault::new(UNKNOWN_ORIGINAL, message)).into_status()
+                    );
+                }
                 Ok(receipt) => match receipt.get_reservation_position() {
                     Some(reservation) => reservation,
                     None => return Ok(create_status(&receipt)),

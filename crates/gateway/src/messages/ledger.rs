@@ -11,7 +11,7 @@ use wulan_client::{ClientError, FetchedReceipts};
 use wulan_payment_file::iso20022::MessageKind;
 use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
-    AccountId, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
+    AccountId, BankRecord, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
     MAX_STATUS_SUBJECTS, Micros, Operation, PaymentDate, PaymentStatus, Receipt, Refusal,
     Remittance, Request, ReservationAnswer, StatusSubject, TimeZone,
 };
@@ -132,7 +132,7 @@ struct MessageState {
     kind: MessageKind,
     search_permits: Semaphore,
     current_height: OnceCell<Height>,
-    bank_count: OnceCell<u16>,
+    banks: OnceCell<Vec<BankRecord>>,
     standard_lifetime: OnceCell<Micros>,
 }
 
@@ -142,17 +142,10 @@ pub(super) struct MessageLedger(Arc<MessageState>);
 impl MessageLedger {
     pub fn new(queues: Arc<SharedQueues>, kind: MessageKind) -> Self {
         let search_permits = Semaphore::new(MAX_MESSAGE_SEARCHES);
-        let (current_height, bank_count, standard_lifetime) = Default::default();
+        let (current_height, banks, standard_lifetime) = Default::default();
         Self(
-            MessageState {
-                queues,
-                kind,
-                search_permits,
-                current_height,
-                bank_count,
-                standard_lifetime,
-            }
-            .into(),
+            MessageState { queues, kind, search_permits, current_height, banks, standard_lifetime }
+                .into(),
         )
     }
 
@@ -172,10 +165,10 @@ impl MessageLedger {
     }
 
     /// It includes the banks without a replica.
-    pub async fn read_bank_count(&self) -> Result<u16, ClientError> {
-        let read_count =
-            async || Ok(self.select_ledger().client.read_participants().await?.banks.len() as u16);
-        self.0.bank_count.get_or_try_init(read_count).await.copied()
+    pub async fn read_banks(&self) -> Result<&[BankRecord], ClientError> {
+        let read_banks =
+            async || Ok(self.select_ledger().client.read_participants().await?.banks.clone());
+        self.0.banks.get_or_try_init(read_banks).await.map(Vec::as_slice)
     }
 
     pub async fn read_standard_lifetime(&self) -> Result<Micros, ClientError> {
@@ -200,7 +193,21 @@ impl MessageLedger {
         self.0.current_height.get_or_try_init(order_read).await.copied()
     }
 
-    /// Returns the receipt of this bank's row at `position` with its remittance, unless that is pruned.
+    /// Like [`Self::fetch_complete_receipt`], but `None` shows that the remittance is pruned.
+    pub async fn fetch_retained_receipt(
+        &self,
+        position: EntryPosition,
+    ) -> Result<Option<Receipt>, ClientError> {
+        if let Some(receipt) = self.fetch_complete_receipt(position).await? {
+            return Ok(Some(receipt));
+        }
+        let FetchedReceipts { mut receipts, error } =
+            self.run_search(self.select_ledger().client.fetch_receipts([position])).await;
+        error.filter(|own| !own.is_pruning()).map_or(Ok(receipts.remove(&position)), Err)
+    }
+
+    /// Returns the receipt of this bank's row at `position` with its remittance. `None` may also mean that
+    /// an earlier block of the same batch is pruned, since a refusal concerns only the first one.
     pub async fn fetch_complete_receipt(
         &self,
         position: EntryPosition,

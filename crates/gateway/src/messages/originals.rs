@@ -101,7 +101,7 @@ impl MessageRun {
         }
         if result.is_ok() && original.needs_remittance(&entry.operation) {
             let receipt = match entry.classify_row() {
-                Some(_) => self.ledger.fetch_complete_receipt(position).await?,
+                Some(_) => self.ledger.fetch_retained_receipt(position).await?,
                 None => None,
             };
             result = original.check_remittance(&entry.operation, receipt.as_ref());
@@ -157,7 +157,7 @@ impl MessageRun {
         original: &Original,
     ) -> Result<Vec<Result<Receipt, Miss>>> {
         let bank = self.service.terminal.get_bank();
-        let payer_banks = (0..self.ledger.read_bank_count().await?).map(BankId);
+        let payer_banks = BankId::list_first(self.ledger.read_banks().await?.len());
         let searches = payer_banks.filter(|&own| own != bank).map(|payer_bank| async move {
             let mut credit = original.clone();
             credit.payer_bank = Some(payer_bank);
@@ -321,6 +321,42 @@ impl MessageRun {
             Ok(is_confirmed) => Ok(FoundPayment::from_entry(entry, position, is_confirmed)),
             Err(fault) => Err(Miss::OtherPayment(fault)),
         })
+    }
+
+    /// Finds the credit with that UETR from a bank that had the payer's BIC at the time of the credit.
+    pub(super) async fn find_credit_of_former_agent(
+        &self,
+        original: &Original,
+    ) -> Result<Option<FoundPayment>> {
+        let (Some(bic), Some(_), None) =
+            (original.get_payer_bic(), original.get_uetr(), original.position)
+        else {
+            return Ok(None);
+        };
+        let (settings, own_bank) =
+            (self.service.terminal.read_settings().await?, self.service.terminal.get_bank());
+        // Another bank's credit must not pass for a debit that is still on its way.
+        if original.payer_bank == Some(own_bank) {
+            return Ok(None);
+        }
+        for bank in settings.former_agents.list_banks(bic) {
+            let mut credit = original.clone();
+            credit.payer_bank = Some(bank);
+            if let Ok((receipt, is_confirmed)) =
+                self.find_row(&credit, PaymentKind::Transfer).await?
+                && let Some(map) =
+                    settings.find_former_map(bank, receipt.certificate.header.ledger_time)
+                && map.find_bic_account(bic).is_some_and(|own| own.bank == bank)
+            {
+                let position = receipt.get_position();
+                return Ok(Some(FoundPayment::from_entry(
+                    receipt.proof.entry,
+                    position,
+                    is_confirmed,
+                )));
+            }
+        }
+        Ok(None)
     }
 
     /// Finds a debit or a credit. Without a position, a return is found only if it is this bank's.

@@ -2,13 +2,14 @@
 
 use anyhow::{Result, ensure};
 
-use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
+use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_AGENT, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
     DerivedReturn, InvalidTransaction, MessageKind, ReturnInstruction, StatusCode,
     TransactionStatus,
 };
 use wulan_payment_file::{
     Code, Ledger, Row, RowResult, RowStatus, find_recorded_result, pay_transaction,
+    renew_return_result,
 };
 use wulan_types::{PaymentStatus, Rejection, StatusSubject};
 
@@ -34,13 +35,30 @@ impl MessageRun {
         Ok(pay_transaction(&self.ledger, row).await?)
     }
 
-    pub(super) async fn pay_row(&self, row: &Row) -> Result<TransactionStatus> {
-        Ok(TransactionStatus::from_result(&self.submit_row(row).await?))
+    pub(super) async fn pay_row(&self, row: &Row) -> Result<Attempt> {
+        let (result, payee_bank) = (self.submit_row(row).await?, row.payment.to.bank);
+        // The ledger records no `bank_suspended`, although a closed bank gives it for ever.
+        if result == RowResult::from_inconclusive(Rejection::BankSuspended)
+            && row.credit_return.is_none()
+            && row.payment.from.bank != payee_bank
+            && let Ok(banks) = Box::pin(self.ledger.read_banks()).await
+            && banks.get(usize::from(payee_bank)).is_some_and(|own| own.is_closed)
+        {
+            let fault =
+                Fault::new(UNKNOWN_AGENT, format_args!("the payee's bank {payee_bank} is closed"));
+            return Ok(Err(InvalidTransaction::from_row(row, fault)));
+        }
+        Ok(Ok(TransactionStatus::from_result(&result)))
     }
 
     async fn find_recorded_result(&self, rows: &[Row]) -> Result<Option<RowResult>> {
         let height = self.ledger.read_current_height().await?;
-        Ok(find_recorded_result(&self.ledger, rows, height).await?)
+        Ok(match find_recorded_result(&self.ledger, rows, height).await? {
+            Some(result) if self.kind == MessageKind::Return => {
+                Some(renew_return_result(&self.ledger, rows, result, height).await?)
+            }
+            result => result,
+        })
     }
 
     /// Returns the result of a copy of a return that cannot be sent now. A conflict is none: a copy can
@@ -51,12 +69,25 @@ impl MessageRun {
         derived_return: Option<Box<DerivedReturn>>,
     ) -> Result<Option<RowResult>> {
         let result = self.find_recorded_result(rows).await?.filter(|own| !own.is_conflict());
-        match derived_return {
-            Some(derived) if result.is_none_or(|own| own.status == RowStatus::Unknown) => {
-                Ok(self.find_claimed_result(&derived).await?.or(result))
-            }
-            _ => Ok(result),
-        }
+        Ok(match result {
+            Some(own) if own.status != RowStatus::Unknown => result,
+            _ => self.find_claimed_return(rows, derived_return).await?.or(result),
+        })
+    }
+
+    /// Returns the result of a copy that has named the credit in any way.
+    async fn find_claimed_return(
+        &self,
+        rows: &[Row],
+        derived_return: Option<Box<DerivedReturn>>,
+    ) -> Result<Option<RowResult>> {
+        let Some(derived) = derived_return else { return Ok(None) };
+        let Some((reference, result)) = self.find_claimed_result(&derived).await? else {
+            return Ok(None);
+        };
+        let row = rows.first().map(|own| Row { reference, ..own.clone() });
+        let height = self.ledger.read_current_height().await?;
+        Ok(Some(renew_return_result(&self.ledger, row.as_slice(), result, height).await?))
     }
 
     /// Returns the transaction's fault, unless the ledger has another result for one of its references.
@@ -73,6 +104,11 @@ impl MessageRun {
                 Some(result) => TransactionStatus::from_result(&result),
                 None => TransactionStatus::from_fault(StatusCode::Pending, fault),
             });
+        }
+        if let Some(result) = self.find_claimed_return(&rows, derived_return).await?
+            && result.status != RowStatus::Rejected
+        {
+            return Ok(TransactionStatus::from_result(&result));
         }
         // A request shows the record of its own reference only, and a return's may have just expired.
         if !rows.is_empty()
@@ -131,7 +167,7 @@ impl MessageRun {
             Ok(credit) => {
                 let committee = self.ledger.select_ledger().cluster.get_committee();
                 match instruction.create_row(&credit, &committee) {
-                    Ok(row) => return self.pay_row(&row).await.map(Ok),
+                    Ok(row) => return self.pay_row(&row).await,
                     Err(error) => Fault::from_error(&error, UNKNOWN_ORIGINAL),
                 }
             }

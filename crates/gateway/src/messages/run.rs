@@ -72,7 +72,7 @@ impl MessageRun {
     async fn attempt_instruction(&self, instruction: Instruction) -> Result<Attempt> {
         // Boxing the rare futures keeps that of a payment small.
         match instruction {
-            Instruction::Pay(row) => self.pay_row(&row).await.map(Ok),
+            Instruction::Pay(row) => self.pay_row(&row).await,
             Instruction::Return(instruction) => Box::pin(self.pay_return(&instruction)).await,
             Instruction::Followup(followup) => Box::pin(self.run_followup(*followup)).await.map(Ok),
             Instruction::Reject(invalid) => Ok(Err(invalid)),

@@ -119,7 +119,7 @@ impl AccountMap {
 
     /// `bic` is normalized. A branch that neither the map nor the directory lists has the account of
     /// its head office, for which the map prevails too.
-    pub(super) fn find_bic_account(&self, bic: &str) -> Option<AccountId> {
+    pub fn find_bic_account(&self, bic: &str) -> Option<AccountId> {
         let find_entry = |bic: &str| {
             let find_listed = || self.directory.entries.get(&AgentId::from_bic(bic).ok()?);
             self.accounts.get(bic).or_else(find_listed).copied()

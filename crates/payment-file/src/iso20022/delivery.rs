@@ -65,14 +65,32 @@ pub struct InvalidTransaction {
     pub derived_return: Option<Box<DerivedReturn>>,
 }
 
+impl InvalidTransaction {
+    /// Creates the rejection of the transfer `row` for a `fault` that another delivery may not have.
+    pub fn from_row(row: &Row, fault: Fault) -> Self {
+        let unpayable =
+            Row::create_unpayable(row.payment.from.bank, row.reference.clone(), row.terms);
+        Self {
+            fault,
+            rows: vec![Row { attributes: row.attributes.clone(), ..unpayable }],
+            needs_record: true,
+            has_derived_reference: false,
+            derived_return: None,
+        }
+    }
+}
+
 impl Instruction {
-    /// Returns the input, the original and the content tag of a return without `RtrId`, valid or not.
+    /// Returns the input, the original and the content tag of a return without `RtrId`, unless it is malformed.
     fn get_derivation_parts(&mut self) -> Option<(&mut DerivationInput, &Original, ContentTag)> {
         match self {
             Self::Return(own) => own.get_derivation_parts(),
-            Self::Reject(InvalidTransaction { rows, derived_return: Some(own), .. }) => {
-                Some((&mut own.input, &own.original, rows.first()?.terms.content_tag?))
-            }
+            Self::Reject(InvalidTransaction {
+                rows,
+                needs_record: true,
+                derived_return: Some(own),
+                ..
+            }) => Some((&mut own.input, &own.original, rows.first()?.terms.content_tag?)),
             _ => None,
         }
     }
@@ -227,16 +245,7 @@ impl DeliveryReader<'_> {
         separate_returns(&mut instructions);
         for (instruction, fault) in instructions.iter_mut().zip(identity.fault.iter().cycle()) {
             let invalid = match instruction {
-                Instruction::Pay(row) => InvalidTransaction {
-                    fault: fault.clone(),
-                    rows: vec![Row {
-                        attributes: row.attributes.take(),
-                        ..Row::create_unpayable(self.bank, row.reference.clone(), row.terms)
-                    }],
-                    needs_record: true,
-                    has_derived_reference: false,
-                    derived_return: None,
-                },
+                Instruction::Pay(row) => InvalidTransaction::from_row(row, fault.clone()),
                 Instruction::Return(own) => own.create_rejection(fault.clone()),
                 Instruction::Followup(_) | Instruction::Reject(_) => continue,
             };
@@ -292,8 +301,7 @@ impl DeliveryReader<'_> {
                 Original::parse_record(record, "OrgnlClrSysRef", self.rules.currency).ok()?;
             Some(DerivedReturn { input, original }.into())
         };
-        let derived_return =
-            (has_derived_reference && needs_record).then(parse_derived_return).flatten();
+        let derived_return = has_derived_reference.then(parse_derived_return).flatten();
         Instruction::Reject(InvalidTransaction {
             fault,
             rows,

@@ -6,13 +6,15 @@ use wulan_types::{
     AccountId, BankId, ContentTag, DAY, MAX_REMITTANCE_BYTES, Micros, RecallKind, ReturnReason,
 };
 
-use super::agents::{Agent, find_agent, find_agent_account, find_unresolved_agent};
+use super::agents::{
+    Agent, find_agent, find_agent_account, find_identifiers, find_unresolved_agent,
+};
 use super::content::compute_content_tag;
 use super::derivation::NAME_PATHS;
 use super::document::{DocumentBuilder, GROUP_NAMES};
 use super::fault::{
     FORBIDDEN_ELEMENT, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT, MISSING_ELEMENT,
-    UNKNOWN_AGENT, UNKNOWN_ORIGINAL, WithCode,
+    UNKNOWN_AGENT, WithCode,
 };
 use super::kind::MessageKind;
 use super::original_groups::OriginalGroups;
@@ -64,8 +66,6 @@ pub(super) struct FollowupReader<'a> {
     kind: MessageKind,
     documents: DocumentBuilder,
     header: Record,
-    /// The first `OrgnlMsgNmId` before the transactions.
-    definition: Option<String>,
     groups: OriginalGroups,
     has_transaction: bool,
     /// The name and the container of the latest group, until a transaction has carried it.
@@ -103,7 +103,6 @@ impl<'a> FollowupReader<'a> {
             kind,
             documents,
             header,
-            definition: None,
             groups,
             has_transaction,
             unsent_group,
@@ -150,16 +149,11 @@ impl<'a> FollowupReader<'a> {
         self.dropped_name = self.dropped_name.take().or(dropped_name);
         if self.header.name.is_empty() {
             self.header = record.clone();
-        } else if !self.has_transaction {
-            self.definition = self
-                .definition
-                .take()
-                .or_else(|| record.list_texts("OrgnlMsgNmId").next().map(String::from));
-            if matches!(self.kind, MessageKind::Status | MessageKind::StatusRequest)
-                && (is_group || record.name == "OrgnlGrpInf")
-            {
-                self.groups.add_group(record);
-            }
+        } else if !self.has_transaction
+            && matches!(self.kind, MessageKind::Status | MessageKind::StatusRequest)
+            && (is_group || record.name == "OrgnlGrpInf")
+        {
+            self.groups.add_group(record);
         }
     }
 
@@ -190,6 +184,9 @@ impl<'a> FollowupReader<'a> {
         let position_path =
             if self.kind == MessageKind::Status { "ClrSysRef" } else { "OrgnlClrSysRef" };
         let mut original = Original::parse_record(record, position_path, self.rules.currency)?;
+        if matches!(self.kind, MessageKind::Status | MessageKind::StatusRequest) {
+            Original::check_amounts(record, self.rules.currency)?;
+        }
         original.payer_bank = match self.kind {
             // The original of a camt.056 is this bank's.
             MessageKind::Recall => Some(self.bank),
@@ -212,53 +209,60 @@ impl<'a> FollowupReader<'a> {
         if self.kind != MessageKind::RecallAnswer {
             original.set_origin(
                 accepted_at,
-                self.groups.get_message_id(record),
+                &self.groups.get_message_ids(record),
                 &self.rules.time_zone,
             );
         }
-        // A pacs.002 moves money, so its agents must match in any case.
-        if self.kind != MessageKind::Status {
-            let payer_agent = find_unresolved_agent(record, PAYER_PATH);
-            original.agents = [
-                payer_agent.filter(|_| self.kind != MessageKind::Recall),
-                payee_paths.iter().find_map(|(record, path)| find_unresolved_agent(record, path)),
-            ];
+        let payer_agent = find_unresolved_agent(record, PAYER_PATH);
+        original.agents = [
+            payer_agent.filter(|_| self.kind != MessageKind::Recall),
+            payee_paths.iter().find_map(|(record, path)| find_unresolved_agent(record, path)),
+        ];
+        if self.kind == MessageKind::StatusRequest {
+            original.unknown_agents =
+                [PAYER_PATH, PAYEE_PATH].map(|path| self.find_unknown_agent(record, path));
         }
         Ok(original)
+    }
+
+    /// Returns the agent at `path` if it has an identifier, but no account.
+    fn find_unknown_agent(&self, record: &Record, path: &str) -> Option<Agent> {
+        let has_identifier = !matches!(find_identifiers(record, path), Ok((None, None)));
+        (has_identifier && self.find_account(&[(record, path)]).is_none())
+            // No message has a malformed one.
+            .then(|| find_unresolved_agent(record, path).unwrap_or(Agent::WithoutBic(Vec::new())))
     }
 
     /// Reads an original that this bank has received.
     fn parse_credit(&self, record: &Record) -> Result<Original> {
         let mut original = self.parse_original(record)?;
-        if let Some(bank) = original.payee_bank.filter(|&own| own != self.bank)
-            && self.kind == MessageKind::Status
-        {
-            let message = format!(
-                "{PAYEE_PATH} is bank {bank}, but this is the gateway of bank {}",
-                self.bank
-            );
-            bail!(Fault::new(UNKNOWN_ORIGINAL, message));
-        }
         if original.position.is_none() {
             original.payer_bank = Some(self.require_payer_bank(&self.header, record)?);
         }
-        (original.payee_bank, original.agents[1]) = (Some(self.bank), None);
+        // A pacs.002 moves money, so the payment's message must confirm an agent of another bank.
+        if self.kind != MessageKind::Status
+            || original.payee_bank.is_none_or(|own| own == self.bank)
+        {
+            (original.payee_bank, original.agents[1]) = (Some(self.bank), None);
+        }
         Ok(original)
     }
 
     /// A bank may forward a credit under its UETR, so only the agents tell which of the two is meant.
     fn parse_status_request(&self, record: &Record) -> Result<Followup> {
-        let definition =
-            record.list_texts("OrgnlGrpInf/OrgnlMsgNmId").next().or(self.definition.as_deref());
-        let kind = match definition.and_then(|text| text.trim_ascii().get(.."pacs.000".len())) {
-            Some("pacs.004") => Some(MessageKind::Return),
-            Some("pacs.008") => Some(MessageKind::CustomerTransfer),
-            Some("pacs.009") => Some(MessageKind::BankTransfer),
-            Some("camt.056" | "camt.029") => bail!(Fault::new(
+        let kind = match self.groups.list_kinds(record)[..] {
+            [] => None,
+            ref kinds @ [first, ..] if kinds.iter().all(|own| own.is_transfer()) => Some(first),
+            [MessageKind::Return] => Some(MessageKind::Return),
+            ref kinds
+                if kinds.iter().any(|&own| own.is_transfer() || own == MessageKind::Return) =>
+            {
+                None
+            }
+            _ => bail!(Fault::new(
                 FORBIDDEN_ELEMENT,
                 "OrgnlMsgNmId names no payment; deliver that message again for its status"
             )),
-            _ => None,
         };
         let mut original = self.parse_original(record)?;
         if kind == Some(MessageKind::Return) {
@@ -312,6 +316,10 @@ impl<'a> FollowupReader<'a> {
                     .flat_map(|own| own.list_texts("StsRsnInf/Rsn/Cd"));
                 Some(codes.next().map_or("MS03", str::trim_ascii).parse()?)
             }
+            status if self.groups.is_rejected(record) => bail!(Fault::new(
+                FORBIDDEN_ELEMENT,
+                format_args!("TxSts is {status:?}, but GrpSts is RJCT")
+            )),
             status if ACCEPTANCE_CODES.contains(&status) => None,
             status => bail!(Fault::new(
                 FORBIDDEN_ELEMENT,
@@ -321,7 +329,15 @@ impl<'a> FollowupReader<'a> {
                 )
             )),
         };
-        Ok(Followup::Answer { original: self.parse_credit(record)?, reason })
+        let (original, kinds) = (self.parse_credit(record)?, self.groups.list_kinds(record));
+        // A hub may also report on a return or a recall, whose id a reservation can have.
+        if kinds.iter().any(|own| !own.is_transfer())
+            && (original.has_reusable_name() || !kinds.iter().any(|own| own.is_transfer()))
+        {
+            let message = "OrgnlMsgNmId names a return or a recall, expected pacs.008 or pacs.009; only a reservation takes an answer";
+            bail!(Fault::new(FORBIDDEN_ELEMENT, message));
+        }
+        Ok(Followup::Answer { original, reason })
     }
 
     fn parse_recall(&self, record: &Record) -> Result<RecallMessage> {

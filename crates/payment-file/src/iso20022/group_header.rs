@@ -14,6 +14,7 @@ use super::fault::{
     WRONG_TRANSACTION_COUNT, WithCode, ZERO_AMOUNT,
 };
 use super::kind::MessageKind;
+use super::origin::MessageIds;
 use super::original_groups::OriginalGroups;
 use super::record::{Attributes, Record};
 use super::references::parse_reference;
@@ -33,8 +34,8 @@ pub struct Transaction<'a> {
     pub reference: Reference,
     pub amount: u64,
     pub terms: PaymentTerms,
-    /// The `OrgnlMsgId` of a return or of its message, or an empty text.
-    pub original_message_id: &'a str,
+    /// The `OrgnlMsgId` of a return or of its message.
+    pub(super) original_message_ids: MessageIds,
     /// Whether `record` carries the message's supplementary data, which release 0.5.0 drops.
     pub has_message_supplement: bool,
     header: &'a Record,
@@ -145,7 +146,7 @@ impl GroupHeader {
             reference,
             amount,
             terms,
-            original_message_id: self.original_groups.get_message_id(record),
+            original_message_ids: self.original_groups.get_message_ids(record),
             has_message_supplement: self.has_supplement,
             header,
             documents: rules.is_encrypted.then_some(documents),

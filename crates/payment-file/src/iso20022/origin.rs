@@ -1,7 +1,9 @@
 //! The date and the message of a payment. They tell it from others with its `TxId`, which a payer may
 //! use again on a later day.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use wulan_types::{
@@ -10,6 +12,15 @@ use wulan_types::{
 
 use super::Document;
 use super::references::{is_absent_id, normalize_id};
+
+/// The messages of which one has paid, by [`normalize_message_id`].
+pub(super) type MessageIds = Arc<BTreeSet<String>>;
+
+/// Returns an empty text if `id` names no message. A substitute has its position as its id.
+pub(super) fn normalize_message_id(id: &str) -> String {
+    let is_absent = is_absent_id(id) || id.parse::<EntryPosition>().is_ok();
+    if is_absent { String::new() } else { normalize_id(id) }
+}
 
 /// What the ledger shows of one payment.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -47,25 +58,24 @@ pub(super) struct StatedOrigin {
     date: Option<(Date, Range<Micros>)>,
     /// The times of the day of its acceptance.
     acceptance_times: Option<Range<Micros>>,
-    message_id: Option<Box<str>>,
+    message_ids: Option<MessageIds>,
 }
 
 impl StatedOrigin {
     pub fn new(
         date: Option<Date>,
         accepted_at: Option<Micros>,
-        message_id: &str,
+        message_ids: &MessageIds,
         time_zone: &TimeZone,
     ) -> Option<Self> {
         let get_times = |date| time_zone.get_day_start(date)..time_zone.get_day_end(date);
         let acceptance_date = accepted_at.map(|time| time_zone.get_date(time));
-        // A substitute has its position as its id.
-        let is_absent = is_absent_id(message_id) || message_id.parse::<EntryPosition>().is_ok();
+        let is_absent = message_ids.is_empty() || message_ids.contains("");
         let origin = Self {
             has_invalid_date: false,
             date: date.or(acceptance_date).map(|date| (date, get_times(date))),
             acceptance_times: acceptance_date.map(get_times),
-            message_id: (!is_absent).then(|| normalize_id(message_id).into()),
+            message_ids: (!is_absent).then(|| message_ids.clone()),
         };
         (origin.has_date() || !is_absent).then_some(origin)
     }
@@ -108,10 +118,10 @@ impl StatedOrigin {
             );
         }
         ensure!(
-            self.message_id
+            self.message_ids
                 .as_ref()
                 .zip(origin.message_id.as_ref())
-                .is_none_or(|(own, other)| own == other),
+                .is_none_or(|(own, other)| own.contains(&**other)),
             "its MsgId does not match OrgnlMsgId; state its date or its position"
         );
         Ok(())

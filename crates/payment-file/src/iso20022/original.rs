@@ -13,7 +13,7 @@ use super::Document;
 use super::MAX_ID_CHARACTERS;
 use super::agents::Agent;
 use super::fault::{Fault, MISSING_ELEMENT, UNKNOWN_ORIGINAL, WithCode};
-use super::origin::{Origin, StatedOrigin};
+use super::origin::{MessageIds, Origin, StatedOrigin};
 use super::record::Record;
 use super::references::{is_absent_id, list_id_spellings, normalize_id};
 use super::terms::parse_date;
@@ -33,6 +33,8 @@ pub struct Original {
     /// The stated agents from which today's directory has given `payer_bank` and `payee_bank`. The
     /// payment may have been made under another directory.
     pub(super) agents: [Option<Agent>; 2],
+    /// The stated agents that today's directory lacks. Only the payment's message can confirm them.
+    pub(super) unknown_agents: [Option<Agent>; 2],
     /// The earliest of [`DATE_PATHS`].
     pub(super) date: Option<Date>,
     /// Whether one of those has another text than a date.
@@ -86,12 +88,12 @@ impl Original {
             payer_bank: None,
             payee_bank: None,
             agents: [None, None],
+            unknown_agents: [None, None],
             date: dates.iter().flatten().min().copied(),
             has_invalid_date: dates.iter().any(Result::is_err),
             origin: None,
             may_name_return: false,
             ids: Default::default(),
-            // One in another currency is not the ledger's amount.
             amounts: AMOUNT_PATHS.map(|path| record.find_amount(path, currency).ok().flatten()),
         };
         for (id, path) in original.ids.iter_mut().zip(ID_PATHS) {
@@ -106,17 +108,17 @@ impl Original {
         Ok(original)
     }
 
-    /// Makes its date, `accepted_at` and `message_id` part of the comparison, unless it has a unique name.
+    /// Makes its date, `accepted_at` and `message_ids` part of the comparison, unless it has a unique name.
     pub(super) fn set_origin(
         &mut self,
         accepted_at: Option<Micros>,
-        message_id: &str,
+        message_ids: &MessageIds,
         time_zone: &TimeZone,
     ) {
         if self.has_reusable_name() {
             self.origin = match self.has_invalid_date {
                 true => Some(StatedOrigin::from_invalid_date()),
-                false => StatedOrigin::new(self.date, accepted_at, message_id, time_zone),
+                false => StatedOrigin::new(self.date, accepted_at, message_ids, time_zone),
             };
         }
     }
@@ -176,6 +178,11 @@ impl Original {
         }
     }
 
+    /// Fails if `record` states an amount that no payment can have, which [`Self::parse_record`] ignores.
+    pub(super) fn check_amounts(record: &Record, currency: Currency) -> Result<()> {
+        AMOUNT_PATHS.iter().try_for_each(|path| record.find_amount(path, currency).map(drop))
+    }
+
     /// Returns whether it states more than one id, so that only the entry shows a match.
     pub fn has_details(&self) -> bool {
         self.ids.iter().flatten().count() > 1
@@ -191,6 +198,7 @@ impl Original {
             && self.ids[2..].iter().all(Option::is_some);
         self.position.is_none()
             && (self.payee_bank.is_some()
+                || self.has_unknown_agent()
                 || self.amounts != [None; 2]
                 || self.has_stated_date()
                 || self.needs_message()
@@ -219,11 +227,19 @@ impl Original {
         self.agents != [None, None]
     }
 
+    pub fn get_payer_bic(&self) -> Option<&str> {
+        if let Some(Agent::UnmappedBic(bic)) = &self.agents[0] { Some(bic) } else { None }
+    }
+
+    fn has_unknown_agent(&self) -> bool {
+        self.unknown_agents != [None, None]
+    }
+
     /// Returns whether only the message of a payment tells it from another day's with its `TxId`.
     pub fn needs_message(&self) -> bool {
         self.has_reusable_name()
             && !self.has_stated_date()
-            && (self.origin.is_some() || self.ids[..2] != [None, None])
+            && (self.origin.is_some() || self.ids[..2] != [None, None] || self.has_unknown_agent())
     }
 
     /// Returns whether its date is compared.
@@ -334,12 +350,13 @@ impl Original {
     pub fn needs_remittance(&self, operation: &Operation) -> bool {
         let reference = operation.get_reference().map_or("", Reference::as_str);
         self.ids[..2] != [None, None]
+            || self.has_unknown_agent()
             || self.needs_message()
             || self.check_origin(&Origin::new(operation, None, None)).is_err()
             || self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference))
     }
 
-    /// Fails if the payment of `operation` has another origin, or is a message with other ids. Returns
+    /// Fails if the payment of `operation` has another origin, or other ids or unknown agents. Returns
     /// whether it is a message. `receipt` is absent for a rejection, and after pruning.
     pub fn check_remittance(
         &self,
@@ -355,7 +372,16 @@ impl Original {
             ))?;
         }
         let reference = operation.get_reference().map_or("", Reference::as_str);
-        let Some(document) = receipt.and_then(parse_document) else {
+        let document = receipt.and_then(parse_document);
+        for (side, agent) in self.unknown_agents.iter().enumerate().filter(|_| receipt.is_some()) {
+            let is_confirmed =
+                |agent| document.as_ref().is_some_and(|own| own.has_agent(side, agent));
+            ensure!(
+                agent.as_ref().is_none_or(is_confirmed),
+                "OrgnlTxRef has an agent that is neither in the directory nor in its message"
+            );
+        }
+        let Some(document) = document else {
             if self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference)) {
                 ensure!(
                     !self.may_name_return || receipt.is_none(),

@@ -1,9 +1,12 @@
 //! The records in which a pacs.002, a pacs.004 or a pacs.028 names the messages of its originals.
 
 use std::collections::HashMap;
+use std::sync::Arc;
 
 use anyhow::{Context, Result};
 
+use super::kind::MessageKind;
+use super::origin::{MessageIds, normalize_message_id};
 use super::record::Record;
 
 #[derive(Default)]
@@ -11,10 +14,30 @@ pub(super) struct OriginalGroups {
     records: Vec<Record>,
     /// By `OrgnlMsgId`, with and without `OrgnlCreDtTm`. It is `None` if two different groups have the key.
     indexes: HashMap<(String, Option<String>), Option<usize>>,
+    message_ids: MessageIds,
+    /// Each occurs once.
+    kinds: Vec<MessageKind>,
+    rejected_count: usize,
 }
 
 fn find_text(record: &Record, path: &str) -> Option<String> {
     record.list_texts(path).next().map(|text| text.trim_ascii().into())
+}
+
+/// Returns `None` unless `definition` is that of a payment, a return, a recall or its answer.
+fn parse_kind(definition: &str) -> Option<MessageKind> {
+    match &*definition.get(.."pacs.000".len())?.to_ascii_lowercase() {
+        "pacs.004" => Some(MessageKind::Return),
+        "pacs.008" => Some(MessageKind::CustomerTransfer),
+        "pacs.009" => Some(MessageKind::BankTransfer),
+        "camt.056" => Some(MessageKind::Recall),
+        "camt.029" => Some(MessageKind::RecallAnswer),
+        _ => None,
+    }
+}
+
+fn has_rejection(group: &Record) -> bool {
+    group.list_texts("GrpSts").any(|text| text.trim_ascii() == "RJCT")
 }
 
 impl OriginalGroups {
@@ -23,6 +46,10 @@ impl OriginalGroups {
             find_text(record, "OrgnlMsgId").unwrap_or_default(),
             find_text(record, "OrgnlCreDtTm"),
         );
+        Arc::make_mut(&mut self.message_ids).insert(normalize_message_id(&id));
+        let kind = find_text(record, "OrgnlMsgNmId").and_then(|own| parse_kind(&own));
+        self.kinds.extend(kind.filter(|own| !self.kinds.contains(own)));
+        self.rejected_count += usize::from(has_rejection(record));
         let new_index = self.records.len();
         self.records.push(record.clone());
         for key in [(id.clone(), None), (id, time)] {
@@ -43,15 +70,28 @@ impl OriginalGroups {
         Ok(Some(&self.records[index.context("two groups have its OrgnlMsgId; state TxSts")?]))
     }
 
-    /// Returns the `OrgnlMsgId` of `transaction` or of the only group, or an empty text.
-    pub fn get_message_id<'a>(&'a self, transaction: &'a Record) -> &'a str {
-        let inherited = self.records.first().filter(|_| self.records.len() == 1);
-        let texts = inherited.into_iter().flat_map(|own| own.list_texts("OrgnlMsgId"));
-        transaction
-            .list_texts("OrgnlGrpInf/OrgnlMsgId")
-            .chain(texts)
-            .next()
-            .unwrap_or_default()
-            .trim_ascii()
+    /// Returns the `OrgnlMsgId` of `transaction`, or else those of all groups.
+    pub fn get_message_ids(&self, transaction: &Record) -> MessageIds {
+        match find_text(transaction, "OrgnlGrpInf/OrgnlMsgId") {
+            Some(id) => Arc::new([normalize_message_id(&id)].into()),
+            None => self.message_ids.clone(),
+        }
+    }
+
+    /// Lists the kind in the `OrgnlMsgNmId` of `transaction` or of its group, or else those of all groups.
+    pub fn list_kinds(&self, transaction: &Record) -> Vec<MessageKind> {
+        let group = self.find_group(transaction).ok().flatten();
+        let definition = find_text(transaction, "OrgnlGrpInf/OrgnlMsgNmId")
+            .or_else(|| find_text(group?, "OrgnlMsgNmId"));
+        definition.map_or_else(|| self.kinds.clone(), |own| Vec::from_iter(parse_kind(&own)))
+    }
+
+    /// Returns whether `GrpSts` is `RJCT` in every group that `transaction` can belong to.
+    pub fn is_rejected(&self, transaction: &Record) -> bool {
+        match self.find_group(transaction) {
+            Ok(Some(group)) => has_rejection(group),
+            Ok(None) if transaction.has_path_prefix("OrgnlGrpInf/OrgnlMsgId") => false,
+            _ => self.rejected_count == self.records.len().max(1),
+        }
     }
 }

@@ -33,7 +33,6 @@ use crate::{ClusterLedger, Ledger, RunError};
 
 /// They stand in for absent [`INSTRUCTION_AGENTS`].
 const ORIGINAL_AGENTS: [&str; 2] = ["OrgnlTxRef/CdtrAgt", "OrgnlTxRef/DbtrAgt"];
-const ORIGINAL_AMOUNT_PATHS: [&str; 2] = ["OrgnlIntrBkSttlmAmt", "OrgnlTxRef/IntrBkSttlmAmt"];
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
 /// A correct replica's answers reflect every older receipt, even while it is idle.
@@ -86,15 +85,13 @@ impl ReturnInstruction {
         })?;
         // Unlike other messages, a return has no value that may be ignored.
         find_original_reference(record)?;
-        ORIGINAL_AMOUNT_PATHS
-            .iter()
-            .try_for_each(|path| record.find_amount(path, currency).map(drop))?;
+        Original::check_amounts(record, currency)?;
         if let Some(text) = record.find_text("OrgnlClrSysRef")? {
             text.parse::<EntryPosition>().with_context(|| format!("OrgnlClrSysRef is {text:?}"))?;
         }
         let mut original = Original::parse_record(record, "OrgnlClrSysRef", currency)?;
         (original.payer_bank, original.payee_bank) = (Some(payer_bank), Some(payee_bank));
-        original.set_origin(None, transaction.original_message_id, &rules.time_zone);
+        original.set_origin(None, &transaction.original_message_ids, &rules.time_zone);
         Ok(Self {
             line: record.line,
             positions: Vec::from_iter(original.position),
@@ -342,6 +339,10 @@ pub async fn resolve_returns(
     ReturnMessage { identity, mut instructions, mut builder }: ReturnMessage,
 ) -> Result<PaymentList, RunError> {
     let started_at = Instant::now();
+    // The replicas may lack a new credit with the same `TxId`.
+    if instructions.iter().any(|own| own.original.has_reusable_name()) {
+        sleep_until(started_at + MAX_STALENESS).await;
+    }
     locate_credits(client, &mut instructions).await?;
     let positions =
         instructions.iter().map(ReturnInstruction::get_position).collect::<Result<Vec<_>>>()?;

@@ -158,13 +158,13 @@ impl Derivation {
         Ok(is_expired_copy.then_some(position))
     }
 
-    /// Returns the result of the return of the credit at `credit` that has the claimed reference.
+    /// Returns the claimed reference, and the result of the return of the credit at `credit` that has it.
     pub async fn find_claimed_result(
         &self,
         ledger: &impl Ledger,
         credit: EntryPosition,
         min_height: Height,
-    ) -> Result<Option<RowResult>, ClientError> {
+    ) -> Result<Option<(Reference, RowResult)>, ClientError> {
         let Claim::Reference(reference) = self.read_claim(ledger, min_height).await? else {
             return Ok(None);
         };
@@ -174,7 +174,7 @@ impl Derivation {
         let first = fetch_first_entry(ledger, status).await?.filter(|(entry, _)| {
             entry.operation.get_return().is_some_and(|own| own.get_original_position() == credit)
         });
-        Ok(first.map(|(entry, position)| RowResult::from_entry(&entry, position)))
+        Ok(first.map(|(entry, position)| (reference, RowResult::from_entry(&entry, position))))
     }
 
     /// Returns whether the reference at `index` of [`Self::get_references`] is claimed for another bank's payment.

@@ -35,7 +35,7 @@ pub(crate) use self::old_lists::PossibleCopy;
 pub use self::payer::{Progress, StopReason};
 pub use self::plan::{Action, Plan, Report, preview_statuses};
 pub use self::row_result::{Code, RowCounts, RowResult, RowStatus};
-pub use self::single::{find_recorded_result, pay_transaction};
+pub use self::single::{find_recorded_result, pay_transaction, renew_return_result};
 pub use self::unpaid_rows::{OfferedRow, is_unpaid};
 
 /// How often one run signs a row.

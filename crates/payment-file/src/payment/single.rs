@@ -9,7 +9,7 @@ use super::conflicts::{
     create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
-use super::dropped_records::restore_record;
+use super::dropped_records::{renew_record, restore_record};
 use super::spaced_ids::{claim_spaces, find_spaced_copies};
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
@@ -62,6 +62,23 @@ async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, Client
         ));
     }
     Err(ClientError::Timeout)
+}
+
+/// Returns `result`, the recorded one of a return that cannot be sent, once the records of `rows` last for
+/// their date. Otherwise a repeat with that date could outlive them, and get another result.
+pub async fn renew_return_result(
+    ledger: &impl Ledger,
+    rows: &[Row],
+    result: RowResult,
+    min_height: Height,
+) -> Result<RowResult, ClientError> {
+    let is_final = matches!(result.status, RowStatus::Settled | RowStatus::Rejected);
+    for row in rows.iter().filter(|_| is_final && !result.is_conflict()) {
+        if let Err(answer) = renew_record(ledger, row, min_height).await {
+            return RowResult::from_answer(answer).ok_or(ClientError::Timeout);
+        }
+    }
+    Ok(result)
 }
 
 /// Returns whether the transfer of `entry` has only used the id of `row` on another day, so that a valid

@@ -127,13 +127,13 @@ async fn is_copy(
         PaymentStatus::Conflict { .. }
         | PaymentStatus::NotComparable
         | PaymentStatus::NeedsRenewal => {
-            let is_incomparable = is_incomparable(status);
+            // Only the entry tells other content from other accounts.
             let Some((entry, _)) = fetch_other_entry(ledger, row, spelling, status).await? else {
-                return Ok(is_incomparable);
+                return Ok(true);
             };
             // The accounts are no part of the message, so equal content needs no equal movement.
             let may_be_equal = has_row_content(ledger, &entry, row)
-                || (is_incomparable
+                || (is_incomparable(status)
                     && entry.operation.get_transfer().is_none_or(|own| own == (from, to, amount)));
             may_be_equal && (from != to || !matches!(entry.outcome, Outcome::Rejected(_)))
         }
@@ -296,6 +296,14 @@ mod tests {
         async fn submit_request(&self, _: Request) -> Answer {
             Answer::Inconclusive(Rejection::ReferenceTableFull)
         }
+    }
+
+    #[tokio::test]
+    async fn a_conflict_whose_entry_is_pruned_may_be_a_copy() -> anyhow::Result<()> {
+        let row = Row::create_unpayable(BankId(0), "INV 1".parse()?, PaymentTerms::default());
+        let status = PaymentStatus::Conflict { is_settled: true, position: Default::default() };
+        assert!(is_copy(&FullLedger(status), &row, &"INV1".parse()?, status).await?);
+        Ok(())
     }
 
     #[tokio::test]
