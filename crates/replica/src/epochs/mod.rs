@@ -259,11 +259,10 @@ mod tests {
     use crate::executor::Executor;
     use crate::{ReplicaConfig, Setup};
 
-    #[test]
-    fn committed_cut_waits_for_the_sync_of_the_own_vote() {
-        let cluster = TestCluster::new(4);
+    /// Returns those of replica 0 at the genesis.
+    pub(super) fn create_epochs(cluster: &TestCluster) -> (Epochs, Context) {
         let state = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
-        let mut context = Context::new(Setup {
+        let context = Context::new(Setup {
             node_id: 0,
             bank: Some(wulan_types::BankId(0)),
             secret: [1; 32],
@@ -273,7 +272,13 @@ mod tests {
             config: ReplicaConfig::default(),
             nonce: Digest::default(),
         });
-        let (mut epochs, epoch) = (Epochs::new(&state), state.configuration.epoch);
+        (Epochs::new(&state), context)
+    }
+
+    #[test]
+    fn committed_cut_waits_for_the_sync_of_the_own_vote() {
+        let (mut epochs, mut context) = create_epochs(&TestCluster::new(4));
+        let epoch = epochs.latest_epoch;
         let slots = &mut epochs.instances.get_mut(&epoch).unwrap().slots;
         let digest = Digest::default();
         for (slot, is_fast) in [(1, true), (2, false)] {

@@ -85,16 +85,16 @@ impl Epochs {
                 // In a chained protocol, the votes for later slots commit this one.
                 if let Message::Vote(vote) | Message::Proposal(Proposal { vote, .. }) = &message
                     && instance.configuration.protocol.get_leadership() != Leadership::Rotating
+                    // The answer to a fetch is another member's proposal.
+                    && vote.signer == context.keyring.own_id
                 {
                     instance.slots.add_own_vote(&vote.value, instance.record_count);
                     let committee = context.keyring.committee.get_at_epoch(epoch);
-                    if vote.signer == context.keyring.own_id
-                        && let Some(tokens) = context.early_receipts.create_tokens(
-                            committee,
-                            &instance.configuration,
-                            &vote.value,
-                        )
-                    {
+                    if let Some(tokens) = context.early_receipts.create_tokens(
+                        committee,
+                        &instance.configuration,
+                        &vote.value,
+                    ) {
                         let message = PeerMessage::EarlyReceipt(tokens);
                         context.send_after_sync(instance.record_count, to.clone(), message);
                     }
@@ -150,6 +150,37 @@ impl Epochs {
                     self.record_proposals(context.now, mempool);
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use wulan_types::testing::{TestCluster, create_header};
+    use wulan_types::{BlockHeader, Digest, Recipients, Vote, VoteKind};
+
+    use super::*;
+    use crate::epochs::tests::create_epochs;
+
+    #[test]
+    fn forwarded_proposal_accounts_for_no_masked_signature() {
+        let cluster = TestCluster::new(4);
+        let (mut epochs, mut context) = create_epochs(&cluster);
+        let mut mempool = Mempool::new(cluster.create_keyring(0), Default::default(), &[]);
+        let (epoch, digest, kind) = (epochs.latest_epoch, Digest::default(), VoteKind::Proposal);
+        let configuration = &mut epochs.instances.get_mut(&epoch).unwrap().configuration;
+        Arc::make_mut(configuration).has_early_receipts = true;
+        for (slot, signer) in [(1, 0), (2, 1)] {
+            let vote = Vote { epoch, configuration_digest: digest, kind, view: 0, slot, digest };
+            let vote = cluster.create_keyring(signer).sign_value(vote);
+            let message = Message::Proposal(Proposal { vote, cut: Arc::default() });
+            let output = Output::Send { to: Recipients::One(2), message };
+            epochs.handle_output(&mut context, &mut mempool, epoch, output);
+            let header = BlockHeader { epoch, slot, ..create_header(1, &[]) };
+            let has_vote = epochs.find_masking_vote(0, &header).is_some();
+            assert_eq!(has_vote, signer == 0, "the proposal's signer is {signer}");
         }
     }
 }
