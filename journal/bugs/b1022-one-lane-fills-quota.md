@@ -6,7 +6,7 @@
 - **Fix.** Under rules version 6, a lane is charged only up to its limit. The rest still counts in `retained_bytes`, but lowers the others' limit to no less than a quarter.
 - **Rejected.** When the excess lowered no limit at all, four correct lanes exceeded a quota of 2 MB by 15% in the simulator. A smaller allowance would close correct lanes, and still fills a quota in time. Capping each lane when the limit is read needs no new rules, but lets lanes that were once within their limits exceed the quota together.
 - **Cost.** The excess comes on top of the quota, as it did before once the quota was full. Under rules version 5 the bug remains.
-- **Test.** `excess_of_one_lane_leaves_the_others_their_quota_from_version_6`.
+- **Test.** `excess_of_one_lane_leaves_the_others_their_quota_from_version_6`. Its twin for version 5 is expected to fail.
 
 ## The excess itself (partly fixed)
 

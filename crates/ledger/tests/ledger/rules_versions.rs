@@ -207,30 +207,34 @@ fn a_bank_can_revoke_an_agent_that_version_5_has_appointed() {
     assert_eq!(fixture.run_bank_action(0, revocation), Applied, "the agent cannot be revoked");
 }
 
+/// Runs a block that has one generating request too many, and whose last is an acceptance.
+fn check_acceptance_after_reads(version: RulesVersion) {
+    const READ_COUNT: usize = wulan_ledger::MAX_GENERATED_ENTRIES / 3;
+    let mut fixture = create_fixture();
+    fixture.ledger.set_rules(Rules::from_version(version));
+    let payment = create_payment(5, "A", PaymentTerms::default());
+    let answer = ReservationAnswer::accept(reserve_payment(&mut fixture, &payment));
+    let read = Operation::ReadLiquidity { scope: PageScope::Bank(BankId(0)) };
+    let mut requests = Vec::from_iter(
+        (1..)
+            .take(READ_COUNT)
+            .map(|offset| fixture.sign_request(TERMINAL, fixture.time + offset, read.clone())),
+    );
+    let acceptance = Operation::AnswerReservations([answer].into());
+    requests.push(fixture.sign_request(PAYEE, fixture.time, acceptance));
+    let refusals = fixture.commit_requests(&requests).refusals;
+    let create_refusals = |index: usize| [(requests[index].digest, Refusal::Busy)];
+    assert_ne!(refusals, create_refusals(READ_COUNT), "the acceptance is refused");
+    assert_eq!(refusals, create_refusals(READ_COUNT - 1));
+}
+
 #[test]
 fn one_banks_liquidity_reads_refuse_no_acceptance_of_another() {
-    const READ_COUNT: usize = wulan_ledger::MAX_GENERATED_ENTRIES / 3;
-    for (version, refused_index) in [(5, READ_COUNT), (6, READ_COUNT - 1)] {
-        let mut fixture = create_fixture();
-        fixture.ledger.set_rules(Rules::from_version(version));
-        let payment = create_payment(5, "A", PaymentTerms::default());
-        let answer = ReservationAnswer::accept(reserve_payment(&mut fixture, &payment));
-        let read = Operation::ReadLiquidity { scope: PageScope::Bank(BankId(0)) };
-        let mut requests = Vec::from_iter(
-            (1..)
-                .take(READ_COUNT)
-                .map(|offset| fixture.sign_request(TERMINAL, fixture.time + offset, read.clone())),
-        );
-        requests.push(fixture.sign_request(
-            PAYEE,
-            fixture.time,
-            Operation::AnswerReservations([answer].into()),
-        ));
-        let refusals = fixture.commit_requests(&requests).refusals;
-        assert_eq!(
-            refusals,
-            [(requests[refused_index].digest, Refusal::Busy)],
-            "version {version}"
-        );
-    }
+    check_acceptance_after_reads(6);
+}
+
+#[test]
+#[should_panic(expected = "the acceptance is refused")] // journal/bugs/b2604-reads-refuse-acceptances.md
+fn one_banks_liquidity_reads_refuse_no_acceptance_of_another_under_version_5() {
+    check_acceptance_after_reads(5);
 }

@@ -292,19 +292,27 @@ fn ten_flooding_lanes_leave_the_bank_that_they_blame_a_share_of_each_other_lane(
     assert!(bank_bytes > 9_000_000, "bank_bytes is {bank_bytes} of 19 MB");
 }
 
+fn check_quota_beside_excess(version: u16) {
+    let policy = RetentionPolicy { quota_bytes: Some(5_000_000), ..Default::default() };
+    let mut fixture = Fixture::new(4, policy, 0);
+    fixture.rules = Rules::from_version(version);
+    fixture.state.usage.add_lane_bytes(1, 0, 10_000);
+    fixture.add_block(0, Vec::new(), &vec![create_batch(3); 10]);
+    fixture.add_block(0, Vec::new(), &[create_batch(3)]);
+    assert_eq!(fixture.state.count_retained_bytes() / 1_000_000, 10);
+    assert!(fixture.state.is_lane_over_quota(3));
+    assert!(!fixture.state.is_lane_over_quota(0), "the other lane is refused");
+}
+
 #[test]
 fn excess_of_one_lane_leaves_the_others_their_quota_from_version_6() {
-    for (version, is_other_lane_refused) in [(5, true), (6, false)] {
-        let policy = RetentionPolicy { quota_bytes: Some(5_000_000), ..Default::default() };
-        let mut fixture = Fixture::new(4, policy, 0);
-        fixture.rules = Rules::from_version(version);
-        fixture.state.usage.add_lane_bytes(1, 0, 10_000);
-        fixture.add_block(0, Vec::new(), &vec![create_batch(3); 10]);
-        fixture.add_block(0, Vec::new(), &[create_batch(3)]);
-        assert_eq!(fixture.state.count_retained_bytes() / 1_000_000, 10);
-        assert!(fixture.state.is_lane_over_quota(3));
-        assert_eq!(fixture.state.is_lane_over_quota(0), is_other_lane_refused, "version {version}");
-    }
+    check_quota_beside_excess(6);
+}
+
+#[test]
+#[should_panic(expected = "the other lane is refused")] // journal/bugs/b1022-one-lane-fills-quota.md
+fn excess_of_one_lane_leaves_the_others_their_quota_under_version_5() {
+    check_quota_beside_excess(5);
 }
 
 #[test]
