@@ -55,7 +55,20 @@ A model that had written none of this code checked each proposed fix by argument
 | Terminals date requests by ledger time | It is safe, but changes every client. Ledger time would also stand still for that hour, so receipts would be misdated and nothing would expire: at 60,000 requests/s, the duplicate table would gain 216 million entries. |
 | A longer hold | Clocks can be wrong for longer than any hold, and every real outage lasts that much longer. |
 
-So a confirmed jump has no fix that keeps both the finality of absences and the automatic end of an outage.
+### No fix keeps the promises
+
+This holds for any rule, and for any change of the terminals. It uses three promises:
+
+1. After an outage, payments resume by themselves once the [hold](../../docs/ledger-time.md#jumps) has passed.
+2. Ledger time never decreases.
+3. Nothing executes after its expiry in ledger time. An instant payment expires 15 minutes after the acceptance time that its hub states.
+
+Take a run A in which all members are down from the time T to T + 1 h, and every clock is right. By (1), a payment with the acceptance time T + 1 h settles. No payment settles before its date, less a permitted lead of seconds,
+so a block of about T + 1 h is certified. In run B they restart at once, with all clocks and the paying terminal's an hour ahead, and the other terminals are silent.
+Each replica has the same disk, clock readings and messages as in A, so it certifies the same block.
+
+The clocks of B are then corrected. By (2), every later block has a time of at least T + 1 h, and by (3) no payment that is accepted in the next 45 minutes settles, however its request is dated.
+A jump of more than 7 days does the same to standard payments. Only an input that differs between A and B could help, such as an operator's approval or a trusted clock: the first breaks (1), and the second is one more clock that can be wrong.
 
 ## Tests
 
