@@ -7,6 +7,8 @@ use wulan_types::*;
 
 use crate::executor::Executor;
 
+mod closed_lanes;
+
 const START_TIME: Micros = 1_800_000_000 * SECOND;
 
 struct Chain {
@@ -18,7 +20,10 @@ struct Chain {
 
 impl Chain {
     fn new() -> Self {
-        let cluster = TestCluster::new(4);
+        Self::from_cluster(TestCluster::new(4))
+    }
+
+    fn from_cluster(cluster: TestCluster) -> Self {
         let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
         Self { cluster, executor, time: START_TIME, view: 0 }
     }
@@ -27,15 +32,18 @@ impl Chain {
         self.executor.state.configuration.leader_order[self.view]
     }
 
-    /// Runs one batch of each lane. `controls` pairs a lane with a record that it carries.
+    /// Runs one batch of each open lane. `controls` pairs a lane with a record that it carries.
     fn speculate_block(
         &mut self,
         controls: &[(ReplicaId, Control)],
         requests: &[Request],
         closes_epoch: bool,
     ) -> Arc<Cut> {
+        let (mut tips, lanes) =
+            (self.executor.get_tentative_tips(), self.executor.state.get_lane_progress());
         let batches: Vec<_> = (0..)
-            .zip(self.executor.get_tentative_tips())
+            .zip(tips.clone())
+            .filter(|&(lane, _)| !lanes[usize::from(lane)].is_closed)
             .map(|(lane, tip)| {
                 let carried = controls
                     .iter()
@@ -51,7 +59,7 @@ impl Chain {
                 ))
             })
             .collect();
-        let tips = batches.iter().map(|batch| batch.id.get_tip()).collect();
+        batches.iter().for_each(|batch| tips[usize::from(batch.id.lane)] = batch.id.get_tip());
         let cut = Arc::new(Cut { proposer: self.get_leader(), tips, closes_epoch, timestamp: 0 });
         self.executor.execute_tentatively(&self.cluster.committee, cut.clone(), batches).unwrap();
         cut
@@ -101,6 +109,12 @@ impl Chain {
             })
         };
         Control::Evidence(Box::new(Evidence::Votes(sign(1), sign(2))))
+    }
+
+    fn create_fork_evidence(&self, lane: ReplicaId) -> Control {
+        let keyring = self.cluster.create_keyring(lane);
+        let sign = |time| Batch::sign(&keyring, Tip::default(), time, vec![], vec![]).header;
+        Control::Evidence(Box::new(Evidence::Batches(sign(1), sign(2))))
     }
 }
 
@@ -201,17 +215,7 @@ fn only_a_leaders_equivocation_ends_the_epoch_and_only_once() {
 #[test]
 fn forked_lane_closes_for_a_time_and_its_evidence_cannot_be_replayed() {
     let mut chain = Chain::new();
-    let sign = |timestamp| {
-        Batch::sign(
-            &chain.cluster.create_keyring(2),
-            Tip::default(),
-            timestamp,
-            Vec::new(),
-            Vec::new(),
-        )
-        .header
-    };
-    let evidence = [(1, Control::Evidence(Box::new(Evidence::Batches(sign(1), sign(2)))))];
+    let evidence = [(1, chain.create_fork_evidence(2))];
     chain.run_block(&evidence, false);
     let lane = chain.executor.state.get_lane_progress()[2];
     assert!(lane.is_closed);

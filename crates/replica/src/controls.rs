@@ -134,13 +134,15 @@ impl ChainState {
         // Without this test, members that never lead could end epochs at will.
         let is_leader = self.input.proposal_counts[usize::from(violator)] > 0
             || latest.leader_order.first() == Some(&violator);
+        let can_close_lane = self.can_close_lane(violator);
         let member = &mut self.members[usize::from(violator)];
         member.violation_count = member.violation_count.saturating_add(1);
         member.barred_until = self.ledger_time.saturating_add(parameters.lane_closure_us);
         match evidence {
-            Evidence::Batches(..) | Evidence::Version1Batches(..) => {
-                member.close_lane(member.barred_until);
-            }
+            Evidence::Batches(..) | Evidence::Version1Batches(..) => match can_close_lane {
+                true => member.close_lane(member.barred_until),
+                false => member.start_incarnation(),
+            },
             Evidence::Votes(first, _) => {
                 member.first_unpunished_epoch = latest.epoch + 1;
                 if is_leader && first.value.kind == VoteKind::Proposal {

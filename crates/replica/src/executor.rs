@@ -293,7 +293,9 @@ impl TentativeBlock {
             state.history.add_block(&block, header_digest, &batches, time_step, rules, bank_count)
         {
             let until = state.ledger_time.saturating_add(duration.max(parameters.lane_closure_us));
-            state.members[usize::from(lane)].close_lane(until);
+            if state.can_close_lane(lane) {
+                state.members[usize::from(lane)].close_lane(until);
+            }
         }
         state.logged_request_count += block.entries.len() as u64;
         if ends_epoch {

@@ -212,6 +212,22 @@ fn first_request_is_not_back_dated_under_version_5_with_a_member_down() {
     assert!(lag_us <= SECOND, "lag_us: {lag_us}");
 }
 
+/// The second lane forks while the first is closed. No request moves ledger time for the next minute.
+#[test]
+fn ledger_time_advances_after_two_lanes_have_forked_in_turn() {
+    for replica_count in [4, 7] {
+        let phases = [(2 * SECOND, 50.0), (63 * SECOND, 0.0), (SECOND, 50.0)];
+        let mut plan = create_phased_plan(replica_count, &phases);
+        plan.parameters.lane_closure_us = 5 * SECOND;
+        for (replica, start) in [(2, 0), (3, SECOND)] {
+            let fault = create_fault(FaultKind::Equivocate, &[replica]);
+            add_disruption(&mut plan, start..start + SECOND / 2, fault);
+        }
+        let members = &run_and_check_recovery(&plan).statuses[0].members;
+        assert!(members[2..4].iter().all(|own| own.offence_count > 0 && !own.is_lane_closed));
+    }
+}
+
 #[test]
 fn lane_reopens_before_the_first_request() {
     let mut plan = create_phased_plan(4, &[(20 * SECOND, 0.0), (SECOND, 50.0)]);
