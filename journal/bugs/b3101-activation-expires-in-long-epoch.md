@@ -10,4 +10,4 @@
 
 **Cost.** With such epochs the command waits twice, and an SDK's caller must wait itself: Rust has `Client::wait_for_next_epoch`.
 
-**Test.** `an_activation_does_not_expire_in_an_epoch_that_exceeds_its_validity`.
+**Test.** `an_activation_does_not_expire_in_an_epoch_that_exceeds_its_validity`. Without the fix it fails with `too_old`.

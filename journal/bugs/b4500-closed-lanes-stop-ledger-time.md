@@ -9,4 +9,4 @@
 - **Rejected.** A median of the open lanes lets a minority of fast clocks move ledger time. Reopening the earliest closure for a new one makes two lanes with equal debts swap in every block.
 - **Cost.** While f lanes are closed, nothing limits the excess of a further violator. A closed lane also still counts as a fault: beside one, a second member of four that is down stops ledger time until it returns.
 - **Tests.** `ledger_time_advances_while_up_to_f_lanes_are_closed_for_any_causes` has every mix for 4, 7 and 31 members. `at_most_f_lanes_are_closed` and `ledger_time_advances_after_two_lanes_have_forked_in_turn` fail without the fix.
-  `ledger_time_advances_after_half_of_the_lanes_have_forked_under_version_5` is expected to fail.
+  `ledger_time_advances_after_half_of_the_lanes_have_forked_under_version_5` is expected to fail. 300 new seeds of the simulator passed.

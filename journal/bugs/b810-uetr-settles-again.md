@@ -64,6 +64,19 @@ A single payment took 0.5 s before, and 100 took 16 s. Larger messages stayed `P
 Ending a search after a fixed number of segments was rejected: it pays twice. The rate stays inversely proportional to the segments, so at 60,000 instant payments a second
 we expect a few standard ones a second in the whole cluster. A file whose query takes over 10 s stops, and its next run continues the search.
 
+### A search for every dated UUID (built, not kept)
+
+Two more conditions extend the search and the import to any standard payment whose reference is a UUID. With four debug replicas on a loaded machine, and the default segments:
+
+| After the first record was dropped | Without | With |
+|---|---|---|
+| A CSV row with that UETR | Pays again | `unknown`, and pays nothing |
+| `wulan transfer` with that UETR, which asks for no status | Pays again | Pays again |
+| A dry run of 20,000 new rows with UUIDs, three times | 0.5 to 0.9 s | 2.5 to 3.5 s |
+
+So it closes one case, and leaves the command, the SDKs and HTTP. The cost grows with the segments: with the 2,800 above, that list would take over half an hour, and stop at each query of over 10 s (computed).
+It would apply in every bank for 8 days after the activation, and also to the lists of 0.5.0's terminals, which import nothing and so gain nothing. Only an index of all references, like the one that the capacity limits, avoids both.
+
 ## What remains
 
 - Before the activation, nothing is retained.
@@ -74,5 +87,5 @@ we expect a few standard ones a second in the whole cluster. A file whose query 
 ## Tests
 
 `crates/ledger/tests/ledger/retention.rs`, `retained_records_do_not_depend_on_what_is_in_memory` and the property test. `python/tests/test_dropped_records.py` has the search,
-with `a_standard_transaction_is_searched_for_in_all_times_that_would_bind_it`, `search_for_dropped_records_continues_in_the_next_query` and `an_output_does_not_wait_for_the_rest_of_its_batch`.
+with `a_standard_transaction_is_searched_for_in_all_times_that_would_bind_it`, `search_for_dropped_records_continues_in_the_next_query` and `an_output_does_not_wait_for_the_rest_of_its_batch`. The first of these fails if a UETR's search begins only a day before its date.
 `test_an_instant_repeat_gets_the_first_settlement` and `a_payment_settles_once_although_the_standard_capacity_is_exceeded` are expected to fail.
