@@ -30,3 +30,17 @@ The first run was sampled 75 times between minutes 8 and 21:
 
 So the scenario takes about 60 of the machine's 126 GiB at 5,300 a second, and half of that is files on tmpfs. The lab deletes a day from the archives only after its audit, so each delay of the back office adds to them.
 That could explain B920, which ran at 12,000 a second, without a leak. It is not shown: this run ended where `sabotage` began, and B920's growth came in that phase.
+
+## Runs of 0.6.0 on cores of their own
+
+These used 50d3bd65, with data on tmpfs. Neither is a run at half of the machine's capacity.
+
+| Run | Result |
+|---|---|
+| `production-day.toml` at 4,800 a second on 22 cores | Every request of the first 20 minutes was saved. The run failed in `sabotage`: the audited member still lacked its share of 175 batches when the audit's 120 s ended, about a minute after `withhold_data` did. The check found no other violation in 6,192,440 receipts. |
+| Its `sabotage` between short phases, with 13 members at 3,200 a second, beside builds | Every request was saved, and the check passed with 1,262,526 receipts. Five correct members were sampled every 4 s, and none lacked shares of more than 14 blocks. |
+
+Both were short of CPU time. Below 10,000 a second the lab gives its load no priority, and the load was up to 119 s and 371 s late. So the failure is not traced: the repair may have been starved, or be too slow with 31 members.
+
+In the first run, a member's mean disk use rose from 405 to 781 MB between `tables_fill` and `sabotage`, and the largest memory from 851 to 1,060 MB.
+[B810](b810-uetr-settles-again.md)'s retained records, at 61 bytes each, account for about 320 MB of the disk. At 12,000 a second they would take 62 GB for all members (computed), so the scenario probably no longer fits on a tmpfs of this machine.
