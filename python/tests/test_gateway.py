@@ -161,6 +161,16 @@ def test_an_unreadable_message_gets_admi_002_and_pays_nothing(network, hubs):
     assert network.read_credit("1-5") == credit
 
 
+@pytest.mark.parametrize(
+    ("path", "body", "status", "methods"),
+    [("/message", "", 404, None), ("/messages", None, 405, "POST")],
+)
+def test_an_unknown_path_or_method_gets_admi_002(hubs, path, body, status, methods):
+    with hubs[0].send_call(path, body) as response:
+        assert (response.status, response.headers["Allow"]) == (status, methods)
+        assert "admi.002" in ElementTree.parse(response).getroot().tag
+
+
 def test_a_changed_directory_changes_no_status(network, hubs, tmp_path):
     member = (
         "<ClrSysMmbId><ClrSysId><Cd>USABA</Cd></ClrSysId><MmbId>011000015</MmbId></ClrSysMmbId>"

@@ -21,6 +21,7 @@ use wulan_node::{
     watch_acceptor,
 };
 
+use self::problem::{Problem, ProblemKind};
 use self::state::GatewayState;
 use crate::terminal::{Terminal, TerminalOptions};
 
@@ -86,6 +87,10 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
         .route("/health", get(monitoring::get_health))
         .route("/metrics", get(monitoring::get_metrics))
         .route("/openapi.yaml", get(specification))
+        .fallback(async || Problem::new(ProblemKind::NotFound, "unknown path; see /openapi.yaml"))
+        .method_not_allowed_fallback(async || {
+            Problem::new(ProblemKind::WrongMethod, "wrong method; see /openapi.yaml")
+        })
         .layer(middleware::from_fn_with_state(has_tls, callers::check_caller))
         .with_state(state);
     let mut signals = TerminationSignals::install_handlers()?;

@@ -10,6 +10,8 @@ pub(super) const XML_TYPE: HeaderValue = HeaderValue::from_static("application/x
 pub(super) enum ProblemKind {
     Invalid,
     Forbidden,
+    NotFound,
+    WrongMethod,
     Pruned,
     TooLarge,
     Overload,
@@ -22,6 +24,8 @@ impl ProblemKind {
         match self {
             Self::Invalid => (StatusCode::BAD_REQUEST, "invalid"),
             Self::Forbidden => (StatusCode::FORBIDDEN, "forbidden"),
+            Self::NotFound => (StatusCode::NOT_FOUND, "not_found"),
+            Self::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, "wrong_method"),
             Self::Pruned => (StatusCode::GONE, "pruned"),
             Self::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, "too_large"),
             Self::Overload => (StatusCode::TOO_MANY_REQUESTS, "overload"),
