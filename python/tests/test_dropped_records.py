@@ -6,7 +6,7 @@ import itertools
 
 import pytest
 from hub import Hub, format_followup, run_hub_cluster
-from iso_messages import BICS, create_uetr, format_pacs_008
+from iso_messages import BICS, CREATION_TIME, create_uetr, format_pacs_008
 from local_cluster import wait_until
 from test_final_statuses import DECLINE, INSTRUMENT, format_payment_with_id
 
@@ -19,9 +19,12 @@ MESSAGES = {
     "id": format_payment_with_id("T1"),
     "file": format_pacs_008((3, "1")),
     "rejected": format_pacs_008((4, "99999999")),
+    "rejected id": format_payment_with_id("T2").replace('">1<', '">99999999<'),
+    "reused id": format_payment_with_id("T3").replace('">1<', '">99999999<'),
     "declined": format_pacs_008((5, "1")).replace(BICS[1], BICS[2]),
     "instant": format_pacs_008((6, "1")),
 }
+acceptance_days = {}
 
 
 def add_instrument(message, is_instant=False):
@@ -35,7 +38,9 @@ def deliver_instant(hub, name):
     results = []
 
     def deliver_message():
-        results[:] = hub.post_message(add_instrument(MESSAGES[name], is_instant=True))
+        message = add_instrument(MESSAGES[name], is_instant=True)
+        acceptance_days[name] = datetime.date.fromisoformat(message.split("<AccptncDtTm>")[1][:10])
+        results[:] = hub.post_message(message)
         return results[0].findtext("{*}TxSts") != "PDNG"
 
     wait_until(deliver_message)
@@ -83,7 +88,8 @@ def first_results(network, hub):
         payee.post_message(format_followup("pacs.002.001.10", 5, DECLINE, 0))
     results = {name: future.result() for name, future in futures.items()}
     statuses = [result.findtext("{*}TxSts") for result in results.values()]
-    assert statuses == ["RJCT" if name in ("rejected", "declined") else "ACSC" for name in MESSAGES]
+    rejected_names = ("rejected", "rejected id", "reused id", "declined")
+    assert statuses == ["RJCT" if name in rejected_names else "ACSC" for name in MESSAGES]
     drop_instant_records(network)
     return results
 
@@ -122,6 +128,17 @@ def test_a_rejection_stays_final(hub, expect_no_credit):
         assert result.findtext("{*}TxSts") == "RJCT"
     (result,) = hub.post_message(format_followup("pacs.028.001.03", 5, payer=0))
     assert result.findtext("{*}TxSts") == "RJCT"
+
+
+@pytest.mark.parametrize(("name", "day_count"), [("rejected id", 0), ("reused id", 1)])
+def test_a_rejection_under_an_id_answers_no_transaction_of_an_earlier_day(
+    hub, name, day_count, expect_no_credit
+):
+    """The earlier day's payment with that id may have settled."""
+    day = acceptance_days[name] - datetime.timedelta(days=day_count)
+    message = add_instrument(MESSAGES[name]).replace(f">{CREATION_TIME[:10]}<", f">{day}<")
+    for _ in range(2):
+        assert hub.read_statuses(message) == ["PDNG NARR" if day_count else "RJCT AM04"]
 
 
 def test_a_new_standard_transaction_settles(hub):

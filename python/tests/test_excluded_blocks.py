@@ -7,6 +7,7 @@ import pytest
 from hub import Hub, format_followup, run_gateway
 from iso_messages import CREATION_TIME, create_uetr, format_pacs_004, format_pacs_008
 from local_cluster import create_cluster, run_cluster, wait_until
+from test_dropped_records import MESSAGES, add_instrument, deliver_instant
 from test_final_statuses import format_payment_with_id
 
 INSTANT_LIFETIME_S = 1
@@ -23,7 +24,7 @@ def add_blocks_until(network, condition):
 
 
 def create_gap(directory):
-    """Pay a UETR and a `TxId`, delete a later segment at all replicas, and return its heights."""
+    """Send three payments, delete a later segment at all replicas, and return its heights."""
 
     def list_segments(bank):
         return sorted(directory.glob(f"bank-{bank}/data/segments/*/*.blocks"))
@@ -33,6 +34,7 @@ def create_gap(directory):
 
     with run_cluster(directory) as network:
         with run_gateway(network) as url:
+            assert deliver_instant(Hub(url), "rejected").findtext("{*}TxSts") == "RJCT"
             for message in (format_pacs_008((9, "1")), format_payment_with_id("T1")):
                 (result,) = Hub(url).post_message(message)
         height = int(result.findtext("{*}ClrSysRef").split(":")[0])
@@ -100,6 +102,16 @@ def hubs(gap, tmp_path_factory):
 
 def test_a_standard_payment_settles_although_the_searched_period_has_lost_blocks(hubs):
     assert hubs[0].read_statuses(format_pacs_008((1, "1"))) == ["ACSC"]
+
+
+def test_a_rejection_below_the_gap_yields_no_final_status_and_no_payment(gap, hubs):
+    """A lost block may have settled a copy, once the rejection's record had expired."""
+    network, credit = gap[0], gap[0].read_credit("1-5")
+    message = add_instrument(MESSAGES["rejected"].replace("99999999", "1"))
+    for own in (message, message, format_followup(ENQUIRY, 4)):
+        assert hubs[0].read_statuses(own) == ["PDNG NARR"]
+    lookup = network.run_command("lookup", "--reference", create_uetr(4), exit_code=5)
+    assert (lookup["code"], network.read_credit("1-5")) == ("content_not_comparable", credit)
 
 
 def test_a_search_for_an_unknown_or_expired_payment_ends(hubs):

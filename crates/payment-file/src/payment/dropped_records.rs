@@ -1,14 +1,31 @@
 //! Stops a standard transaction whose reference an instant payment has used, if the ledger has dropped
 //! that record for lack of capacity.
 
+use wulan_client::ClientError;
 use wulan_types::{
     ContentRule, Height, Operation, PaymentDate, PaymentStatus, Rejection, VerdictImport,
 };
 
 use super::claims::convert_error;
-use super::conflicts::read_reference_status;
+use super::conflicts::{fetch_first_entry, read_reference_status};
 use super::{Answer, Ledger};
 use crate::list::Row;
+
+/// Returns whether the latest verdict, which has `status`, may be imported for `row`. A later day's
+/// payment may have reused the `TxId` of one that has settled.
+async fn is_importable(
+    ledger: &impl Ledger,
+    row: &Row,
+    status: PaymentStatus,
+) -> Result<bool, ClientError> {
+    let Some(PaymentDate::Day(day)) = row.terms.date.filter(|_| !row.reference.is_uuid()) else {
+        return Ok(true);
+    };
+    let first = fetch_first_entry(ledger, status).await?;
+    let date = first.and_then(|(entry, _)| entry.operation.get_terms().date);
+    let Some(PaymentDate::AcceptedAt(time)) = date else { return Ok(false) };
+    Ok(time < ledger.read_time_zone().await?.get_day_end(day))
+}
 
 /// Imports the verdict that only the history has, so that the ledger answers `row` and all its copies
 /// with it. After an error, `row` must not be sent.
@@ -38,7 +55,10 @@ pub(super) async fn renew_record(
     let rejection =
         match read_reference_status(ledger, row, min_height).await.map_err(convert_error)? {
             PaymentStatus::Reserved(_) => return Ok(()),
-            PaymentStatus::Rejected { reason, .. } => Some(reason),
+            status @ PaymentStatus::Rejected { reason, .. } => {
+                is_importable(ledger, row, status).await.map_err(convert_error)?.then_some(reason)
+            }
+            // Without a rejection, the import only blocks the reference. No reader takes it for a settlement.
             _ => None,
         };
     // If the record still exists, the import only renews it.
