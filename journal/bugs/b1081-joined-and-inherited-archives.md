@@ -18,6 +18,7 @@ or refutes it, and the repair replaces it from the data directory or from peers.
 **What cannot be fixed.** The real blocks between the last matching peak and the fork are disputed too. Take two histories that fork at different heights of that range, and have the same archived abandoned chain. The continued blocks up to
 the joint are gone, and later blocks commit to that range only by hashes that include them. So the archive cannot tell the histories apart, and serving one of those blocks would be wrong in one of them. Only the operator knows the copies' last block, and can restore the earlier segments.
 A second reader found one exception: a later block names each bank's last row, which bounds the fork from below if a bank has had none since. Every close of a day gives all banks a row, so that was not built.
+A further model that had not written the argument accepts it. A header names no continuation, and the positions in the ledger's records last one lifetime and prove no other entry of their block. The blocks stay stored, and the answer is `busy`, so nothing is lost or answered wrongly.
 
 **Tests.** `forks::*` in the archive's tests, and `test_search_ignores_the_archive_of_an_abandoned_chain`. `joined_archive_serves_the_real_blocks_that_no_peak_proves` is expected to fail.
 

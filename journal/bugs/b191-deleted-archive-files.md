@@ -36,3 +36,6 @@ An archive still spread even a small history over its 30 days. It now also reads
 **What cannot be fixed.** A medium changes bytes without notice, so until they are read, a damaged disk and an intact one have given the process the same answers. It must report the same margin for both, and a pass takes the
 history's size over the rate that payments leave free. Comparing modification times would show only writes through the file system. So the margin holds as of `scrub_age_s`.
 `damage_is_known_before_the_scrub_reads_it` is expected to fail.
+
+**Second reading.** A model that had not written this argument accepts it. Counting only what was read recently would not help: damage can follow a read at once, so only a margin of 0 would always be true.
+Peers cannot tell either, since any challenge makes this replica read the bytes. The promise itself is stated as of `scrub_age_s`.

@@ -16,4 +16,7 @@ Even a working form would stop the owner and leave the copy running. Stopping th
 So a member that has not led may hold no record that another could not hold, and its secret is random. Take a run in which member 3 has exactly the records of member 0, on its own directory, and member 0 has crashed for good.
 The other members see the same as with the copy, and there they must finish the upgrade. Once it has finished, the old votes bind nothing, the converted snapshot is certified, and the new directory names its owner. A later detection could thus only stop a member that is correct again.
 
+**Second reading.** A model that had not written this argument compared it with the record types of 0.1.0, and accepts it. A vote is logged as the leader's proposal, and an own batch like any other.
+The signers of the stored certificates would often suggest the owner, but a slow member's certificates can lack its signature, so such a check would refuse intact directories.
+
 **Test.** `copy_of_a_version_1_directory_is_detected_if_its_owner_starts_after_the_upgrade` is expected to fail.
