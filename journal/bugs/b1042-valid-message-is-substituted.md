@@ -20,3 +20,4 @@ A return may also quote its original in a nested message: an amount or an id the
 | Names another member as the sender in `OrgnlTxRef`, or in `RtrChain` without `InstgAgt` | Another bank as the sender, to which the hub then answers |
 
 **Test.** `test_a_valid_message_is_passed_on`, and `test_a_message_whose_first_sender_is_another_bank_is_substituted` for the limits. `test_a_return_that_quotes_another_amount_is_passed_on` is expected to fail.
+Case 11 fails without the comparison of a quoted amount, and 8 of the 11 cases without the exceptions for nested messages and chains. A model that had not written the fix found no further one that keeps B860 and B861 closed.

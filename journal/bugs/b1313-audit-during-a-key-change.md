@@ -15,4 +15,4 @@ With syncs of 150 ms, 1 of 273 audits doubted block 513 while the stored change 
 
 **Cost.** One more opening of the history before such a verdict, and up to ten while the directory ends below a change.
 
-**Test.** `an_audit_passes_although_its_replicas_key_is_retired_meanwhile`, and `an_audit_waits_for_the_block_of_a_stored_key_change`, which also checks the true verdict.
+**Test.** `an_audit_passes_although_its_replicas_key_is_retired_meanwhile`, and `an_audit_waits_for_the_block_of_a_stored_key_change`, which also checks the true verdict. Both fail without the second opening, and the latter also without the wait alone.

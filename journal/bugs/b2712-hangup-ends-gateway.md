@@ -5,4 +5,4 @@
 - **Cause:** Only the watcher of the TLS files installed a handler.
 - **Fix:** The gateway always installs one before it listens.
 - **Cost:** None.
-- **Test:** `test_a_hangup_does_not_end_a_gateway_without_tls`.
+- **Test:** `test_a_hangup_does_not_end_a_gateway_without_tls`, which fails without the fix.

@@ -5,7 +5,7 @@
 - **Cause:** The fix of [B810](b810-uetr-settles-again.md) imported the latest verdict under the reference, although a `TxId` is unique only within its day.
 - **Fix:** The rejection of a later day's payment, or one whose entry cannot be read, is not imported. The import then only blocks the reference, and the repeat stays `PDNG`.
 - **Cost:** One more read for a repeat of a rejected `TxId`. No query finds the earlier verdict, so such a repeat gets no final status. An enquiry about the later payment is `PDNG` too.
-- **Test:** `test_a_rejection_under_an_id_answers_no_transaction_of_an_earlier_day`.
+- **Test:** `test_a_rejection_under_an_id_answers_no_transaction_of_an_earlier_day`, which fails without the fix.
 
 ## A refuted lead
 

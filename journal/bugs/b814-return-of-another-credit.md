@@ -24,3 +24,6 @@ A replica that lags could also hide the later credit, so the gateway searches ag
 - **Limits:** One receipt proves an earlier credit, so after f + 1 refusals of 0.5.0 the client waits for the other replicas, up to 1 s. If none of 0.6.0 answers by then, the gateway still takes the latest match.
   Refusing instead would stop every return by name at a gateway that is upgraded first. During an upgrade, that wait slows each such return to the slowest replica's round trip. A pruned credit is no candidate; a stated date keeps its return from taking a later one ([B1510](b1510-date-of-original-is-ignored.md)).
 - **Test:** `test_a_return_that_matches_two_credits_takes_neither`, `one_replica_can_neither_hide_nor_invent_an_earlier_credit` and `one_upgraded_replica_shows_an_earlier_credit`, which fails without the wait. `an_earlier_credit_is_found_without_an_upgraded_replica` is expected to fail.
+
+The finder's script reuses a `TxId` on its day, which [B810](b810-uetr-settles-again.md)'s fix now prevents. A copy with the same check reaches that under rules version 5, and under version 6 by a record that is dropped early.
+It fails on 0.5.0, and passes on 50d3bd65 under both versions, also without its trigger.

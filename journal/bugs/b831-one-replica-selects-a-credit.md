@@ -11,3 +11,6 @@
 **Cost.** f + 1 searches for each credit by name, instead of one. All f + 1 may lag by a few seconds, so `None` is never final.
 
 **Test.** `crates/client/tests/credits.rs`.
+
+The script of the redirected return reuses a reference on its day, which [B810](b810-uetr-settles-again.md)'s fix now prevents. A copy with the same check reaches that under rules version 5, and under version 6 by a record that is dropped early.
+It fails on 0.5.0, and passes on 50d3bd65 under both versions, also without its trigger.
