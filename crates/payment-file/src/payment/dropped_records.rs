@@ -21,9 +21,10 @@ async fn is_importable(
     let Some(PaymentDate::Day(day)) = row.terms.date.filter(|_| !row.reference.is_uuid()) else {
         return Ok(true);
     };
-    let first = fetch_first_entry(ledger, status).await?;
-    let date = first.and_then(|(entry, _)| entry.operation.get_terms().date);
-    let Some(PaymentDate::AcceptedAt(time)) = date else { return Ok(false) };
+    let Some((entry, _)) = fetch_first_entry(ledger, status).await? else { return Ok(false) };
+    let Some(PaymentDate::AcceptedAt(time)) = entry.operation.get_terms().date else {
+        return Ok(true);
+    };
     Ok(time < ledger.read_time_zone().await?.get_day_end(day))
 }
 
