@@ -10,19 +10,25 @@
   - A refused edit offers its added rows, if the declaration confirms a guess of the others.
   - A new list without references first declares its id under a keyed hash of its payments and its date. That stops an unedited copy with a new id at any path, also a concurrent one.
   - Before that, it declares its tag key under a plain hash of its accounts and amounts, which the replicas see anyway. All such lists of the date then use that key for the claim, and a terminal that lacks it stops.
+  - A new list without references looks its first row up in the retained history. A derived reference omits the date, so that finds a list with its id after the lifetime, and `--repeat-list` must then name it.
 - **Wrong first guesses:** A plain refusal was worse than 0.5.0, whose redated copy at least renewed the records: a scheduled rerun would have paid once the first date had expired. So the refusal is recorded, as a declaration under a derived id.
   An id that hashed the added rows let two versions of one added row both settle. All files of added rows now share one id.
-- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A list without references takes a third query, and one more request and record, or two under encryption. Two such lists with the same payments and date need the option, even if the first was rejected.
+- **Cost:** A first run makes two more status queries, and writes its results twice. An id cannot be reused within the lifetime, and a recurring list under one id needs the option. A list without references takes a third query, and one more request and record, or two under encryption. Two such lists with the same payments and date need the option, even if the first was rejected. Its lookup reads the index of every retained segment, as an enquiry about an unknown payment does. That was not timed; the list proceeds if it fails or takes over 10 s.
 - **What no fix can stop:** Each remaining copy is, byte for byte and with the same ledger and files, a list that 0.5.0 pays and its user wants paid. A check can only refuse both. Each has an expected failure.
 
   | The copy has | It equals | Test |
   |---|---|---|
   | A new id and a new date | The next list of the same standing orders | `a_copy_with_a_new_id_and_a_new_date_pays_nothing` |
-  | A new date after the lifetime, and no results | Next month's list under that name. Once the history is pruned, nothing of the first run is left to compare. | `a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path` |
+  | A new date after the lifetime, no results, and a pruned first run | A first run, since nothing is left to compare | `a_late_copy_of_a_pruned_list_pays_nothing` |
+  | A new date after the lifetime, no results, and its own references | A list with another id that reuses expired references, since no index finds an expired declaration | `a_late_copy_with_own_references_pays_nothing` |
   | A new id and an edit, and no results | Another list of the day with one equal payment, such as a fee | `an_edited_copy_with_a_new_id_at_another_path_pays_no_row_again` |
 
   On the day of `require-encryption`, a lookup of the plain claim would let replicas test guesses of the remittances. Treating plaintext as another tag key was tried, and refused a valid list in `test_retries_settle_once_under_any_keys_…`.
   `a_copy_with_a_new_id_pays_nothing_on_the_day_of_encryption` is expected to fail.
 
   Refusing both would need a statement of the accounts before every first run, as in [B1806](b1806-rejected-copy-pays-again.md). Recurring lists would then always run with the option, which would stop no copy of them.
+- **Second reading.** A model that had not written the argument accepts it for a new id with a new date or an edit: nothing links such a copy to its original but equal payments, which valid lists have too.
+  It rejected the argument for a new date after the lifetime. The manual asks for a unique id, the other checks already refuse its reuse, and the history had the evidence. The lookup of the first row is its fix.
+  That still misses a copy with a retyped id, another tag key, or a first row that the first run did not send. Each further row or key would be one more search of the whole history.
+  An index of declarations would close those and the case of own references, but needs a new disk format; it was not tried.
 - **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.

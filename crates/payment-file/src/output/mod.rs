@@ -25,7 +25,7 @@ use self::earlier_results::{
 };
 pub use self::file_lock::FileLock;
 pub(crate) use self::payment_keys::fold_references;
-use self::repeated_rows::{RunKind, check_repeated_rows};
+use self::repeated_rows::{RunKind, check_repeated_rows, is_list_repeated};
 use self::replacement::{archive_file, find_numbered_path, replace_file};
 use self::results::{format_added_id, format_unpaid_id, write_offered_rows, write_results};
 use crate::iso20022::{AccountMap, hash_input, is_report_on, read_message, write_status_report};
@@ -128,6 +128,13 @@ pub fn check_new_list(path: &Path, plan: &Plan, repeated_lists: &[String]) -> Re
     let indexes = (0..plan.results.len()).filter(|&index| plan.results[index].needs_request());
     let (paths, indexes) = (OutputPaths::new(path)?, Vec::from_iter(indexes));
     check_repeated_rows(&paths, (&plan.list, identity), &indexes, run, repeated_lists)?;
+    if let Some(date) = plan.expired_date {
+        let (name, line) = (format!("{}@{date}", identity.id.0), plan.list.rows[0].line);
+        ensure!(
+            is_list_repeated(repeated_lists, &name),
+            "its id has run with the date {date} and the payment of line {line}. To get the results of that list, restore its date. Only if all equal rows are further payments, pass --repeat-list {name:?}"
+        );
+    }
     let date = identity.declaration.date;
     match plan.payment_claim {
         _ if is_date_repeated(repeated_lists, date) => Ok(()),

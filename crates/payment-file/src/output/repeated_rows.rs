@@ -150,6 +150,11 @@ impl<'a> Comparison<'a> {
     }
 }
 
+/// Returns whether `repeated_lists` has `name`, which is `ID@DATE`.
+pub(super) fn is_list_repeated(repeated_lists: &[String], name: &str) -> bool {
+    repeated_lists.iter().any(|own| fold_text(own) == fold_text(name))
+}
+
 /// Fails if a row of `list` at `row_indexes` may be paid by another list with its id or its date, unless
 /// `repeated_lists` names the latest such list.
 pub(super) fn check_repeated_rows(
@@ -192,11 +197,10 @@ pub(super) fn check_repeated_rows(
         comparison.compare_results(path, results, is_related_offer)
     })?;
     let Comparison { other_lists, repeats, .. } = comparison;
-    let is_named = |name: &str| repeated_lists.iter().any(|own| fold_text(own) == fold_text(name));
     let mut lines = BTreeMap::new();
     for (row_index, list_index) in repeats {
         let ((name, path), line) = (&other_lists[list_index], list.rows[row_index].line);
-        if !is_named(name) {
+        if !is_list_repeated(repeated_lists, name) {
             lines
                 .entry(name)
                 .or_insert_with(|| format!("\n  line {line} is in {path}: --repeat-list {name:?}"));

@@ -6,11 +6,12 @@
 
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, DAY, Date, Digest, EntryPosition, ListDeclaration, MAX_REFERENCE_WINDOW, PaymentStatus,
-    Rejection, StatusSubject, hash_value,
+    BankId, DAY, Date, Digest, EntryPosition, ListDeclaration, MAX_REFERENCE_WINDOW, PaymentDate,
+    PaymentStatus, Rejection, StatusSubject, hash_value,
 };
 
 use super::added_rows::has_own_record;
+use super::conflicts::{fetch_first_entry, read_reference_status};
 use super::declaration::{get_declared_position, send_declaration};
 use super::unpaid_rows::has_date_of_row;
 use super::{Answer, Ledger};
@@ -144,6 +145,24 @@ pub(super) async fn read_id_records(
         days = days.end() + 1..=MAX_DAY_COUNT.min(2 * days.end());
     }
     Ok(records)
+}
+
+/// Returns the latest other date on which the id of a new list has paid or rejected its first row.
+/// A derived reference omits the date, so the retained history shows it after the records have expired.
+pub(super) async fn find_expired_date(
+    ledger: &impl Ledger,
+    list: &PaymentList,
+    identity: &CsvIdentity,
+) -> Option<Date> {
+    // One row, because each search reads the index of every segment.
+    let row = list.rows.first().filter(|_| identity.has_derived_references)?;
+    // A search that never ends, as at a gap that awaits its repair, must not stop all new lists.
+    let status = read_reference_status(ledger, row, 0).await.ok()?;
+    let (entry, _) = fetch_first_entry(ledger, status).await.ok()??;
+    match entry.operation.get_terms().date? {
+        PaymentDate::Day(date) if date != identity.declaration.date => Some(date),
+        _ => None,
+    }
 }
 
 async fn create_start_marker(

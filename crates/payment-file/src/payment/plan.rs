@@ -9,7 +9,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, EntryPosition, ListDeclaration, PaymentStatus, Rejection, StatusSubject,
+    BankId, Date, EntryPosition, ListDeclaration, PaymentStatus, Rejection, StatusSubject,
 };
 
 use super::added_rows::has_own_record;
@@ -17,8 +17,8 @@ use super::conflicts::{resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
 use super::equal_lists::{PaymentClaim, claim_payments, read_payment_claim};
 use super::list_dates::{
-    find_reused_id, has_own_verdict, has_start_marker, read_id_records, record_refusal,
-    record_start,
+    find_expired_date, find_reused_id, has_own_verdict, has_start_marker, read_id_records,
+    record_refusal, record_start,
 };
 use super::new_transactions::check_new_transactions;
 use super::old_lists::RowClaims;
@@ -76,6 +76,8 @@ pub struct Plan {
     declaration: Option<ListDeclaration>,
     pub(crate) declared_at: Option<EntryPosition>,
     pub(crate) payment_claim: PaymentClaim,
+    /// That of an expired list with the id and the first row of this new one.
+    pub(crate) expired_date: Option<Date>,
     row_claims: Option<RowClaims>,
 }
 
@@ -169,9 +171,17 @@ impl Plan {
         list: PaymentList,
         repeated_lists: &[String],
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
-        let (results, declaration, declared_at, row_claims) = Default::default();
+        let (results, declaration, declared_at, expired_date, row_claims) = Default::default();
         let payment_claim = PaymentClaim::Unneeded;
-        let mut plan = Self { list, results, declaration, declared_at, payment_claim, row_claims };
+        let mut plan = Self {
+            list,
+            results,
+            declaration,
+            declared_at,
+            payment_claim,
+            expired_date,
+            row_claims,
+        };
         match plan.read_results(ledger, repeated_lists).await {
             Ok(()) => Ok(plan),
             Err(error) => Err((error, plan.list).into()),
@@ -226,6 +236,9 @@ impl Plan {
         check_new_transactions(ledger, list, &mut results).await?;
         if let (Source::Csv(identity), Some(_)) = (&list.source, &declaration) {
             self.payment_claim = read_payment_claim(ledger, list, identity).await?;
+            if results.first().is_some_and(|own| own.status == RowStatus::NotSent) {
+                self.expired_date = find_expired_date(ledger, list, identity).await;
+            }
         }
         (self.results, self.declaration, self.declared_at) = (results, declaration, declared_at);
         Ok(())

@@ -182,6 +182,9 @@ impl State {
         let lookup = self.lagging_ledger.look_up_status(access, subject, self.get_time()).unwrap();
         let (times, transfer) =
             match (lookup.find_status(&Default::default()).unwrap(), lookup.subject) {
+                (RecordStatus::Known(PaymentStatus::Unused), StatusSubject::Reference(own)) => {
+                    return self.find_latest_verdict(&own);
+                }
                 (RecordStatus::Known(status), _) => return status,
                 (RecordStatus::Expired(times), StatusSubject::Payment { transfer, .. }) => {
                     (times, transfer)
@@ -196,15 +199,28 @@ impl State {
                     && entry.is_verdict()
                     && entry.operation.view_payment().is_some_and(is_repeat)
             });
-        verdict.map_or(PaymentStatus::Expired, |(position, _, entry)| match entry.outcome {
-            Outcome::Rejected(reason) => {
-                PaymentStatus::Rejected { reason, position: Some(position) }
-            }
-            Outcome::AlreadySettled { height, index } => {
-                PaymentStatus::Settled(EntryPosition { height, index })
-            }
-            _ => PaymentStatus::Settled(position),
-        })
+        verdict.map_or(PaymentStatus::Expired, convert_verdict)
+    }
+
+    fn find_latest_verdict(&self, reference: &Reference) -> PaymentStatus {
+        let entries = self.list_entries().take(self.lagging_height);
+        let verdicts = entries.skip(self.pruned_height as usize).filter(|(.., entry)| {
+            entry.is_verdict()
+                && entry.outcome != Outcome::Rejected(Rejection::ReferenceConflict)
+                && entry.operation.get_reference() == Some(reference)
+                && entry.operation.get_payer().is_some_and(|own| own.bank == BankId(0))
+        });
+        verdicts.last().map_or(PaymentStatus::Unused, convert_verdict)
+    }
+}
+
+fn convert_verdict((position, _, entry): (EntryPosition, Micros, &Entry)) -> PaymentStatus {
+    match entry.outcome {
+        Outcome::Rejected(reason) => PaymentStatus::Rejected { reason, position: Some(position) },
+        Outcome::AlreadySettled { height, index } => {
+            PaymentStatus::Settled(EntryPosition { height, index })
+        }
+        _ => PaymentStatus::Settled(position),
     }
 }
 

@@ -309,15 +309,45 @@ async fn an_edited_copy_with_a_new_id_at_another_path_pays_no_row_again() {
     assert!(harness.ledger.compute_paid_total() <= 31, "the copy paid a row again");
 }
 
-/// Known issue B812: it equals next month's list of the same standing orders.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "the copy paid its rows again")]
-async fn a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path() {
-    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+/// Pays `table`, and then its copy with a date after the lifetime at another path.
+async fn refuse_late_copy(table: &str, keys: &[u16], is_pruned: bool) -> (Harness, String) {
+    let (harness, text) = (create_terminal(&Harness::new(), keys), add_titles("wages", table));
     assert_eq!(harness.pay_text(&text).await, "settled settled");
     advance_days(&harness, 31).await;
-    create_terminal(&harness, &[]).pay_text(&text.replace(START_DATE, "2027-02-10")).await;
+    if is_pruned {
+        let mut state = harness.ledger.0.lock();
+        state.pruned_height = state.entries.len() as u64;
+    }
+    let (other, copy) = (create_terminal(&harness, keys), text.replace(START_DATE, "2027-02-10"));
+    let result = other.pay_text(&copy).await;
     assert_eq!(harness.ledger.compute_paid_total(), 30, "the copy paid its rows again");
+    assert!(result.ends_with("--repeat-list \"wages@2027-01-10\""), "{result}");
+    (other, copy)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path() {
+    for keys in [&[][..], &[0]] {
+        let (mut other, copy) = refuse_late_copy(DERIVED, keys, false).await;
+        other.repeated_lists = vec![format!("Wages@{START_DATE}")];
+        assert_eq!(other.pay_text(&copy).await, "settled settled");
+        other.repeated_lists.clear();
+        assert_eq!(other.pay_text(&copy).await, "earlier earlier");
+    }
+}
+
+/// Known issue B812: nothing of the first run is left.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy paid its rows again")]
+async fn a_late_copy_of_a_pruned_list_pays_nothing() {
+    refuse_late_copy(DERIVED, &[], true).await;
+}
+
+/// Known issue B812: it equals a list with another id, which may reuse expired references.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the copy paid its rows again")]
+async fn a_late_copy_with_own_references_pays_nothing() {
+    refuse_late_copy(REFERENCED, &[], false).await;
 }
 
 /// Known issue B812: the replicas may not see the plain claim of an encrypted list.

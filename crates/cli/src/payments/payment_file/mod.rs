@@ -46,8 +46,7 @@ pub struct FileArguments {
     /// Pay every row whatever this column says. Needed for each filled column that is not sent
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     ignore_column: Vec<String>,
-    /// Pay a new list although the results beside it show equal rows of this other list. The refusal
-    /// names the value
+    /// Pay a new list although this other list has equal rows. The refusal names the value
     #[arg(long, value_name = "ID@DATE", conflicts_with = "from", allow_hyphen_values = true)]
     repeat_list: Vec<String>,
     /// Finish the CSV that a release before 0.5.0 began, whose results or journal are beside it
