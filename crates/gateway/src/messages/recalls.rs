@@ -65,7 +65,7 @@ fn convert_answer(answer: Answer) -> Result<RecallRecord> {
             TransactionStatus::from_result(&RowResult::from_inconclusive(reason)),
         ),
         Answer::Refused(reason) => bail!(reason),
-        Answer::Unknown | Answer::Declined(_) => bail!("no receipt arrived before the timeout"),
+        Answer::Unknown | Answer::Declined { .. } => bail!("no receipt arrived before the timeout"),
     })
 }
 

@@ -234,7 +234,7 @@ pub(super) fn get_declared_position(
     match answer {
         Answer::Settled { position, .. } => Ok(position),
         Answer::Refused(reason) => Err(ClientError::Refused(reason).into()),
-        Answer::Unknown | Answer::Declined(_) | Answer::Inconclusive(Rejection::Expired) => {
+        Answer::Unknown | Answer::Declined { .. } | Answer::Inconclusive(Rejection::Expired) => {
             Err(ClientError::Timeout.into())
         }
         Answer::Rejected { reason, .. } | Answer::Inconclusive(reason) => {

@@ -32,8 +32,11 @@ pub enum Answer {
         reason: Rejection,
         height: Height,
     },
-    /// The payee's bank has declined the reservation, with this reason.
-    Declined(ReturnReason),
+    /// The payee's bank has declined the reservation.
+    Declined {
+        reason: ReturnReason,
+        height: Height,
+    },
     /// The request had no effect, but that says nothing about other requests for its operation.
     Inconclusive(Rejection),
     Refused(Refusal),
@@ -325,7 +328,7 @@ impl Ledger for ClusterLedger {
         };
         let (entry, position) = (&receipt.proof.entry, receipt.get_position());
         if let Some(reason) = entry.operation.get_resolution().and_then(|own| own.reason) {
-            return Answer::Declined(reason);
+            return Answer::Declined { reason, height: position.height };
         }
         match entry.outcome {
             Outcome::Rejected(reason) => Answer::Rejected { reason, height: position.height },

@@ -315,7 +315,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
             self.expired_at = self.expired_at.max(compute_expiry(self.ledger, signed_at));
         }
         match answer {
-            Answer::Settled { .. } | Answer::Declined(_) | Answer::Inconclusive(_) => {}
+            Answer::Settled { .. } | Answer::Inconclusive(_) => {}
+            Answer::Declined { height, .. } => {
+                self.rejection_height = self.rejection_height.max(height);
+            }
             Answer::Rejected { height, reason } => {
                 self.rejection_height = self.rejection_height.max(height);
                 let is_recorded = self.list.rows[row_index].terms.is_rejection_final

@@ -9,7 +9,7 @@ use serde::Serialize;
 use tokio::time::sleep;
 use wulan_client::ClientError;
 use wulan_types::{
-    BankId, Date, EntryPosition, ListDeclaration, PaymentStatus, Rejection, StatusSubject,
+    BankId, Date, EntryPosition, Height, ListDeclaration, PaymentStatus, Rejection, StatusSubject,
 };
 
 use super::added_rows::has_own_record;
@@ -79,6 +79,8 @@ pub struct Plan {
     /// That of an expired list with the id and the first row of this new one.
     pub(crate) expired_date: Option<Date>,
     row_claims: Option<RowClaims>,
+    /// The highest block with a rejection in `results`. Other replicas may lack it.
+    rejection_height: Height,
 }
 
 /// Reads what the present records say of `rows`, even if they expire before the rows' dates do.
@@ -171,7 +173,8 @@ impl Plan {
         list: PaymentList,
         repeated_lists: &[String],
     ) -> Result<Self, Box<(RunError, PaymentList)>> {
-        let (results, declaration, declared_at, expired_date, row_claims) = Default::default();
+        let (results, declaration, declared_at, expired_date, row_claims, rejection_height) =
+            Default::default();
         let payment_claim = PaymentClaim::Unneeded;
         let mut plan = Self {
             list,
@@ -181,6 +184,7 @@ impl Plan {
             payment_claim,
             expired_date,
             row_claims,
+            rejection_height,
         };
         match plan.read_results(ledger, repeated_lists).await {
             Ok(()) => Ok(plan),
@@ -222,6 +226,10 @@ impl Plan {
                 check_other_dates(ledger, (list, identity), &statuses, declared_at, repeated_lists)
                     .await?;
         }
+        let rejections =
+            statuses.iter().filter(|own| matches!(own, PaymentStatus::Rejected { .. }));
+        let heights = rejections.filter_map(|own| Some(own.get_position()?.height));
+        self.rejection_height = heights.max().unwrap_or(0);
         let mut results = Vec::from_iter(statuses.into_iter().map(RowResult::from_status));
         let conflict_indexes = take_conflicts(list, &mut results, 0..list.rows.len());
         resolve_conflicts(ledger, list, &mut results, &conflict_indexes, 0).await?;
@@ -296,7 +304,7 @@ impl Plan {
     ) -> Result<Report, RunError> {
         let Self { mut list, mut results, declaration, payment_claim, row_claims, .. } = self;
         let interrupt = interrupt.shared();
-        let (mut stop_reason, mut rejection_height) = (None, 0);
+        let (mut stop_reason, mut rejection_height) = (None, self.rejection_height);
         if let Source::Csv(identity) = &list.source
             && (declaration.is_some() || row_claims.is_some())
         {
@@ -319,8 +327,8 @@ impl Plan {
         if stop_reason.is_none() {
             let interrupt = interrupt.clone().boxed();
             let payer = Payer::new(ledger, &list, &mut results, interrupt, report_progress);
-            let references;
-            (stop_reason, rejection_height, references) = payer.pay_rows().await;
+            let (reason, height, references) = payer.pay_rows().await;
+            (stop_reason, rejection_height) = (reason, rejection_height.max(height));
             references.into_iter().for_each(|(index, own)| list.rows[index].reference = own);
         }
         let unpaid_rows = match &list.source {

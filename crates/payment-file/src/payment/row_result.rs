@@ -82,7 +82,7 @@ impl RowResult {
         Some(match answer {
             Answer::Settled { position, is_repeat } => Self::from_settlement(position, is_repeat),
             Answer::Rejected { reason, .. } => Self::from_rejection(reason),
-            Answer::Declined(reason) => {
+            Answer::Declined { reason, .. } => {
                 Self { decline_reason: Some(reason), ..Self::from_rejection(Rejection::Declined) }
             }
             Answer::Inconclusive(Rejection::Expired | Rejection::Conflict) | Answer::Unknown => {

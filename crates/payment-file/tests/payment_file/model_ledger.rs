@@ -37,6 +37,8 @@ pub struct State {
     pub admission_interval: Duration,
     /// How long bank 1 takes to answer its next credits, as if it reserved them.
     pub answer_delays: VecDeque<Duration>,
+    /// The next payment gets a recorded rejection, and is reported as declined with this reason.
+    pub decline_reason: Option<ReturnReason>,
     /// Those of the next requests.
     pub faults: VecDeque<Option<Fault>>,
     /// The liar confirms the statuses of a correct replica that is this far behind.
@@ -148,6 +150,24 @@ impl State {
         assert!(matches!(self.execute_request(request), Answer::Settled { .. }));
     }
 
+    /// Lets the next statuses come from another replica, which lacks `block_count` blocks.
+    pub fn select_lagging_replica(&mut self, block_count: usize) {
+        self.lagging_ledger = wulan_ledger::Ledger::from_genesis(&self.cluster.genesis);
+        (self.lagging_height, self.lag_block_count) = (0, block_count);
+    }
+
+    /// Records a rejection of the payment of `request`, as a decline does.
+    fn decline_payment(&mut self, request: &Request, reason: ReturnReason) -> Answer {
+        let terms = request.operation.get_terms();
+        let terms = PaymentTerms { is_rejection_final: true, ..terms };
+        let number = request.operation.get_payer().unwrap().number;
+        self.set_frozen(number, true);
+        self.execute_operation(request.operation.clone().with_terms(terms), "");
+        let height = self.entries.len() as Height;
+        self.set_frozen(number, false);
+        Answer::Declined { reason, height }
+    }
+
     pub fn list_entries(&self) -> impl Iterator<Item = (EntryPosition, Micros, &Entry)> {
         (1..)
             .zip(&self.entries)
@@ -238,6 +258,7 @@ impl ModelLedger {
             signing_delay: Duration::ZERO,
             admission_interval: Duration::ZERO,
             answer_delays: VecDeque::new(),
+            decline_reason: None,
             faults: VecDeque::new(),
             lag_block_count: 0,
             denies_plain_references: true,
@@ -380,6 +401,10 @@ impl Ledger for ModelLedger {
         on_reservation: impl FnOnce() + Send,
     ) -> Answer {
         let payee = request.operation.get_transfer().map(|(_, to, _)| to.bank);
+        let decline_reason = self.0.lock().decline_reason.take();
+        if let Some(reason) = decline_reason {
+            return self.0.lock().decline_payment(&request, reason);
+        }
         let answer = self.submit_request(request).await;
         let delay = self.0.lock().answer_delays.pop_front_if(|_| payee == Some(BankId(1)));
         if let Some(delay) = delay {

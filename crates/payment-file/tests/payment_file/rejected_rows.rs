@@ -1,8 +1,10 @@
 //! When a row counts as rejected, and under which reference it is tried again.
 
+use std::future::pending;
 use std::time::Duration;
 
 use tokio::time::{advance, sleep};
+use wulan_payment_file::Plan;
 use wulan_types::Operation;
 
 use crate::harness::{Harness, ONE_DAY, add_titles, format_results};
@@ -56,6 +58,28 @@ async fn only_the_date_of_a_final_rejection_gets_its_successor() {
     harness.ledger.0.lock().pruned_height = 2;
     assert_eq!(harness.pay_text(&text).await, "account_frozen");
     assert_eq!(harness.read_output("unpaid.csv"), None);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_declined_row_gets_its_successor_although_replicas_lag() {
+    let (harness, text) = (Harness::new(), add_titles("suppliers", TABLE));
+    harness.ledger.0.lock().decline_reason = Some("AC04".parse().unwrap());
+    harness.ledger.0.lock().select_lagging_replica(50);
+    assert_eq!(harness.pay_text(&text).await, "declined");
+    harness.ledger.0.lock().lag_block_count = 0;
+    assert_eq!(harness.pay_text(&harness.read_output("unpaid.csv").unwrap()).await, "settled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rerun_offers_the_same_successor_although_its_last_replicas_lag() {
+    let (harness, text) = (Harness::new(), add_titles("suppliers", TABLE));
+    harness.ledger.0.lock().decline_reason = Some("AC04".parse().unwrap());
+    let expected = harness.run_text(&text, pending()).await.unwrap().unpaid_rows.unwrap();
+    assert_ne!(expected[0].reference, "INV-17");
+    let plan = Plan::read_statuses(&harness.ledger, harness.parse_text(&text).unwrap()).await;
+    harness.ledger.0.lock().select_lagging_replica(50);
+    let report = plan.unwrap().pay_rows(&harness.ledger, pending(), &|_| {}).await.unwrap();
+    assert_eq!(report.unpaid_rows.unwrap(), expected);
 }
 
 #[tokio::test(start_paused = true)]
