@@ -31,4 +31,4 @@
   It rejected the argument for a new date after the lifetime. The manual asks for a unique id, the other checks already refuse its reuse, and the history had the evidence. The lookup of the first row is its fix.
   That still misses a copy with a retyped id, another tag key, or a first row that the first run did not send. Each further row or key would be one more search of the whole history.
   An index of declarations would close those and the case of own references, but needs a new disk format; it was not tried.
-- **Test:** `renamed_lists::*`, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.
+- **Test:** `renamed_lists::*`, of which `a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path` fails without the lookup, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.
