@@ -14,31 +14,50 @@ from lying_replica import (
     NOT_AUTHORIZED,
     RECEIPTS,
     REFUSAL_MESSAGE,
+    STATUSES,
+    STATUSES_ANSWER,
     TOO_OLD,
     LyingReplica,
 )
-from test_originals import ENQUIRY, format_ids, format_return, format_returns, settle_payment
+from test_originals import (
+    ENQUIRY,
+    format_about,
+    format_ids,
+    format_payment,
+    format_return,
+    format_returns,
+    settle_payment,
+)
 from test_return_and_recall_statuses import run_return_file
-from test_reused_references import pay_again
+from test_reused_references import pay_again, wait_for_search
 
 PAGE_QUERIES = [2, 19, 20]
-MAX_STALENESS_S = 5
+MAX_STALENESS_S, MIN_REUSE_DELAY_S = 5, 30
 
 
 class PartialReplica(LyingReplica):
-    query_numbers = (RECEIPTS, CREDIT, *PAGE_QUERIES)
-    refuses_batches, stale_until = False, 0
+    query_numbers = (RECEIPTS, STATUSES, CREDIT, *PAGE_QUERIES)
+    refuses_batches, stale_numbers, stale_until = False, (), 0
 
     def is_lie_due(self, kind):
         if kind[0] == RECEIPTS:
             return self.refuses_batches and struct.unpack_from("<I", kind, 1)[0] > 1
-        is_stale = kind[0] in PAGE_QUERIES and time.monotonic() < self.stale_until
-        return is_stale and kind in self.answers[kind[0]]
+        is_stale = kind[0] in self.stale_numbers and time.monotonic() < self.stale_until
+        return is_stale and (kind[0] == STATUSES or kind in self.answers[kind[0]])
 
     def create_lie(self, kind):
         if kind[0] == RECEIPTS:
             return REFUSAL_MESSAGE, bytes([TOO_OLD])
+        if kind[0] == STATUSES:
+            # Every reference was unused at height 1.
+            [count] = struct.unpack_from("<I", kind, 1)
+            return ANSWER_MESSAGE, struct.pack("<BQI", STATUSES_ANSWER, 1, count) + bytes(count)
         return ANSWER_MESSAGE, self.answers[kind[0]][kind]
+
+
+def start_lag(proxies, query_numbers, duration_s=MAX_STALENESS_S):
+    for proxy in proxies:
+        proxy.stale_numbers, proxy.stale_until = query_numbers, time.monotonic() + duration_s
 
 
 @pytest.fixture(scope="module")
@@ -58,8 +77,20 @@ def proxied_cluster(tmp_path_factory):
         yield cluster, [Hub(url) for url in cluster.gateway_urls], proxies
 
 
+# The tests that reuse a reference come first: no record expires before an earlier, dated one.
+def test_an_enquiry_waits_for_a_later_credit_with_the_same_id(proxied_cluster):
+    network, hubs, proxies = proxied_cluster
+    first_position = pay_again(network, hubs, "E", 500, [])
+    time.sleep(MIN_REUSE_DELAY_S)
+    position = pay_again(network, hubs, "E", 500, [first_position])
+    # The proxies replay their first answers.
+    start_lag(proxies, [CREDIT])
+    [status] = hubs[1].post_message(format_about(ENQUIRY, format_ids(transaction="E"), payer=0))
+    assert status.findtext("{*}ClrSysRef") != first_position
+    wait_for_search(hubs[1], "E", position)
+
+
 def test_a_file_waits_for_a_later_credit_with_the_same_id(proxied_cluster, tmp_path):
-    """It is the first test, since no record expires before that of an earlier, dated payment."""
     network, hubs, proxies = proxied_cluster
     path, name = tmp_path / "return.xml", format_ids(transaction="T")
     first_position = pay_again(network, hubs, "T", 500, [])
@@ -68,9 +99,28 @@ def test_a_file_waits_for_a_later_credit_with_the_same_id(proxied_cluster, tmp_p
     # The proxies store the pages that this run reads.
     run_return_file(network, path, name, "R2")
     pay_again(network, hubs, "T", 500, [first_position])
-    for proxy in proxies:
-        proxy.stale_until = time.monotonic() + MAX_STALENESS_S
+    start_lag(proxies, PAGE_QUERIES)
     assert "has 2 credits" in run_return_file(network, path, name, "R3", exit_code=1)["error"]
+
+
+@pytest.mark.parametrize(("first_id", "copy_id"), [("A1", "A 1"), ("B 1", "B1")])
+def test_a_lagging_status_pays_no_other_spelling(proxied_cluster, tmp_path, first_id, copy_id):
+    network, hubs, proxies = proxied_cluster
+    assert hubs[0].read_statuses(format_payment(2, first_id, has_uetr=False)) == ["ACSC"]
+    credit, path = network.read_credit("1-5"), tmp_path / "copy.xml"
+    path.write_text(format_payment(2, copy_id, has_uetr=False))
+    start_lag(proxies, [STATUSES], 1)
+    assert hubs[0].read_statuses(path.read_text()) == ["PDNG NARR"]
+    start_lag(proxies, [STATUSES], 2)
+    network.run_command("transfer", "--file", path, exit_code=5)
+    assert network.read_credit("1-5") == credit
+
+
+def test_an_enquiry_by_a_transaction_id_takes_no_lagging_status(proxied_cluster):
+    _, hubs, proxies = proxied_cluster
+    assert hubs[0].read_statuses(format_payment(3, "T-3", has_uetr=False)) == ["ACSC"]
+    start_lag(proxies, [STATUSES], 1)
+    assert hubs[0].read_statuses(format_about(ENQUIRY, format_ids(transaction="T-3"))) == ["ACSC"]
 
 
 def test_a_refused_batch_of_receipts_skips_no_comparison(proxied_cluster, monkeypatch):

@@ -26,6 +26,7 @@ const MAX_MESSAGE_SEARCHES: usize = 12;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 /// Each may have a remittance of 128 KiB.
 const MAX_BATCH_RECEIPTS: usize = 100;
+const MAX_BATCH_HEIGHTS: usize = 100_000;
 
 /// What a replica may search the history for. A query is as slow as its slowest subject, so only
 /// subjects of one kind share a batch.
@@ -69,6 +70,8 @@ pub(super) struct SharedQueues {
     statuses: [Batcher<(StatusSubject, Height), PaymentStatus>; SearchKind::COUNT],
     receipts: Batcher<EntryPosition, Result<Option<Receipt>, ClientError>>,
     answers: Batcher<ReservationAnswer, Receipt>,
+    /// One ordered read serves all messages that have arrived before it.
+    heights: Batcher<(), Height>,
 }
 
 impl SharedQueues {
@@ -111,6 +114,13 @@ impl SharedQueues {
             let client = select_answer_client();
             async move { client.answer_reservations(&answers).await }
         };
+        let reader = terminal.clone();
+        let order_read = move |inputs: Vec<()>| {
+            let (ledger, bank) = (reader.select_ledger().clone(), reader.get_bank());
+            async move {
+                Ok(vec![ledger.order_read(AccountId { bank, number: 0 }).await?; inputs.len()])
+            }
+        };
         Arc::new(Self {
             terminal,
             search_permits: Semaphore::new(MAX_CONCURRENT_SEARCHES),
@@ -123,6 +133,7 @@ impl SharedQueues {
             }),
             receipts: Batcher::new(MAX_BATCH_RECEIPTS, MAX_CONCURRENT_BATCHES, fetch_receipts),
             answers: Batcher::new(MAX_ANSWERS, Semaphore::MAX_PERMITS, send_answers),
+            heights: Batcher::new(MAX_BATCH_HEIGHTS, MAX_CONCURRENT_BATCHES, order_read),
         })
     }
 }
@@ -180,16 +191,7 @@ impl MessageLedger {
     /// Returns the height of a read that was ordered after the message arrived. A replica that has
     /// reached it knows every result that the hub had by then.
     pub async fn read_current_height(&self) -> Result<Height, ClientError> {
-        let order_read = async || {
-            let account = AccountId { bank: self.0.queues.terminal.get_bank(), number: 0 };
-            let request = self.sign_request(Operation::Balance { account }, String::new()).await?;
-            match self.submit_request(request).await {
-                Answer::Settled { position: EntryPosition { height, .. }, .. }
-                | Answer::Rejected { height, .. } => Ok(height),
-                Answer::Refused(reason) => Err(ClientError::Refused(reason)),
-                _ => Err(ClientError::Timeout),
-            }
-        };
+        let order_read = || self.0.queues.heights.submit_input(());
         self.0.current_height.get_or_try_init(order_read).await.copied()
     }
 
@@ -233,6 +235,11 @@ impl Ledger for MessageLedger {
     async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
         let settings = self.0.queues.terminal.read_settings().await;
         Ok(settings.or(Err(ClientError::Timeout))?.rules.time_zone.clone())
+    }
+
+    /// The hub knew of no later result when it sent the message.
+    async fn order_read(&self, _: AccountId) -> Result<Height, ClientError> {
+        self.read_current_height().await
     }
 
     fn read_statuses(

@@ -5,7 +5,7 @@ use futures_util::future::try_join_all;
 use jiff::Timestamp;
 use wulan_client::ClientError;
 use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
-use wulan_payment_file::iso20022::{Original, describe_mismatch};
+use wulan_payment_file::iso20022::{MessageKind, Original, describe_mismatch};
 use wulan_payment_file::{Code, Ledger, RowResult};
 use wulan_types::{
     BankId, Entry, EntryPosition, Micros, PaymentStatus, Receipt, Refusal, Rejection, SECOND,
@@ -259,9 +259,14 @@ impl MessageRun {
             PaymentKind::Transfer => original.list_references(),
             PaymentKind::Return => original.list_id_references(),
         };
+        // A replica that lags may still show an earlier payment with that `TxId`.
+        let height = match original.has_reusable_name() {
+            true => self.ledger.read_current_height().await?,
+            false => 0,
+        };
         let statuses = self
             .ledger
-            .read_statuses(references.into_iter().map(StatusSubject::Reference), 0)
+            .read_statuses(references.into_iter().map(StatusSubject::Reference), height)
             .await?;
         let mut statuses = statuses.into_iter().filter(|&own| own != PaymentStatus::Unused);
         let create_absence = |message| Ok(Err(Miss::Absent(original.describe_absence(message))));
@@ -370,7 +375,16 @@ impl MessageRun {
         let may_be_debit =
             kind == PaymentKind::Return || original.payer_bank.is_none_or(|own| own == bank);
         if original.position.is_some() || !may_be_debit {
-            match self.find_row(original, kind).await? {
+            let mut result = self.find_row(original, kind).await?;
+            // The replicas may have lacked a new credit with the same `TxId`.
+            if self.kind == MessageKind::StatusRequest
+                && original.has_reusable_name()
+                && result.as_ref().is_ok_and(|(own, _)| may_be_reused(own))
+            {
+                self.wait_for_current_replicas().await;
+                result = self.find_row(original, kind).await?;
+            }
+            match result {
                 Ok((receipt, is_confirmed)) => {
                     let position = receipt.get_position();
                     return Ok(Ok(FoundPayment::from_entry(

@@ -6,9 +6,9 @@ use std::time::Duration;
 use tokio::task::{JoinError, spawn_blocking};
 use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
-    BankId, ContentTag, Currency, Digest, Entry, EntryPosition, Height, ListDeclaration, Operation,
-    Outcome, Parameters, PaymentDate, PaymentStatus, Posting, QueryAnswer, QueryKind, Receipt,
-    Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject, TimeZone,
+    AccountId, BankId, ContentTag, Currency, Digest, Entry, EntryPosition, Height, ListDeclaration,
+    Operation, Outcome, Parameters, PaymentDate, PaymentStatus, Posting, QueryAnswer, QueryKind,
+    Receipt, Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject, TimeZone,
 };
 
 use super::debits::DebitQuery;
@@ -58,6 +58,15 @@ pub trait Ledger: Clone + Send + Sync + 'static {
 
     fn read_time_zone(&self) -> impl Future<Output = Result<TimeZone, ClientError>> + Send {
         async { Ok(TimeZone::default()) }
+    }
+
+    /// Orders a read of `account`, and returns its height. A replica that has reached it knows every
+    /// result from before this call. The provided method suits a ledger whose statuses never lag.
+    fn order_read(
+        &self,
+        _account: AccountId,
+    ) -> impl Future<Output = Result<Height, ClientError>> + Send {
+        async { Ok(0) }
     }
 
     /// Returns the statuses that f + 1 replicas state at `min_height` or later.
@@ -201,6 +210,16 @@ impl Ledger for ClusterLedger {
 
     async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
         Ok(self.client.read_reference_rules().await?.time_zone)
+    }
+
+    async fn order_read(&self, account: AccountId) -> Result<Height, ClientError> {
+        let request = self.sign_request(Operation::Balance { account }, String::new()).await?;
+        match self.submit_request(request).await {
+            Answer::Settled { position: EntryPosition { height, .. }, .. }
+            | Answer::Rejected { height, .. } => Ok(height),
+            Answer::Refused(reason) => Err(ClientError::Refused(reason)),
+            _ => Err(ClientError::Timeout),
+        }
     }
 
     fn read_statuses(

@@ -13,7 +13,7 @@ use wulan_types::{
 };
 
 use super::added_rows::has_own_record;
-use super::conflicts::{resolve_conflicts, take_conflicts};
+use super::conflicts::{create_incomparable_result, resolve_conflicts, take_conflicts};
 use super::declaration::{DeclarationState, declare_list, prepare_declaration};
 use super::equal_lists::{PaymentClaim, claim_payments, read_payment_claim};
 use super::list_dates::{
@@ -23,6 +23,7 @@ use super::list_dates::{
 use super::new_transactions::check_new_transactions;
 use super::old_lists::RowClaims;
 use super::payer::{Payer, Progress, StopReason};
+use super::spaced_ids::find_current_copies;
 use super::unpaid_rows::list_unpaid_rows;
 use super::{Ledger, OfferedRow, RowResult, RowStatus, find_recorded_result};
 use crate::RunError;
@@ -322,6 +323,18 @@ impl Plan {
                 biased;
                 () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
                 outcome = prepare_payments => outcome?,
+            }
+        }
+        if matches!(list.source, Source::Message(_)) && results.iter().any(RowResult::needs_request)
+        {
+            tokio::select! {
+                biased;
+                () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
+                indexes = find_current_copies(ledger, &list.rows) => for index in indexes? {
+                    if results[index].needs_request() {
+                        results[index] = create_incomparable_result();
+                    }
+                },
             }
         }
         if stop_reason.is_none() {

@@ -10,7 +10,7 @@ use super::conflicts::{
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
 use super::dropped_records::{renew_record, restore_record};
-use super::spaced_ids::{claim_spaces, find_spaced_copies};
+use super::spaced_ids::{claim_spaces, find_current_copies, find_spaced_copies};
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
@@ -35,7 +35,7 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
 }
 
 async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
-    if !Box::pin(find_spaced_copies(ledger, std::slice::from_ref(row), 0)).await?.is_empty() {
+    if !Box::pin(find_current_copies(ledger, std::slice::from_ref(row))).await?.is_empty() {
         return Ok(create_incomparable_result());
     }
     for _ in 0..MAX_ROUNDS {

@@ -215,6 +215,16 @@ pub(super) async fn find_spaced_copies(
     Ok(pairs.filter(|(_, own)| *own == PaymentStatus::Unused).map(|(index, _)| index).collect())
 }
 
+/// Like [`find_spaced_copies`], and it sees every copy that had a result before this call. The ledger
+/// would pay each spelling, so a replica that lags must not answer.
+pub(super) async fn find_current_copies(
+    ledger: &impl Ledger,
+    rows: &[Row],
+) -> Result<Vec<usize>, ClientError> {
+    let Some(row) = rows.iter().find(|own| find_id(own).is_some()) else { return Ok(Vec::new()) };
+    find_spaced_copies(ledger, rows, ledger.order_read(row.payment.from).await?).await
+}
+
 /// Records the spaces of the id of `row` for as long as its record lasts. After an error, `row` must
 /// not be sent.
 pub(super) async fn claim_spaces(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
