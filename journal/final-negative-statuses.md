@@ -28,6 +28,7 @@
 | `separate_returns` | `AM05` | An earlier transaction of the message has the same content and name of its credit, and no `RtrId`. That holds in any state of the directory. One with other content is first looked up, as above. |
 | `send_recall` | `CH17`, `FF01` | The receipt of a rejection that is recorded under the recall's reference. |
 | `reject_transaction`, for a recall | The fault | Its ids or its agents' elements are malformed, or no element names the payer, in any state of the ledger. No element is ambiguous, and no name has inner white space. |
+| `pay_row`, for a closed payee | `RC01` | The same receipt, after f + 1 replicas have stated that the bank is closed ([B4108](bugs/b4108-pending-for-ever.md)). This place is later than the second check below. |
 | `reject_payment`, recorded, beside another record | That record's, or `AM05` | The answer to the request that would record the fault, as in the first six rows. |
 | `find_earlier_return`, if the credit is not found | The earlier reason | The verified latest entry under its reference has its tag, and is a rejected return of any date, or the record of an invalid transaction that binds its date. Without `RtrId`, also `find_claimed_result`. |
 | `check_new_transactions`, for an irregular id in a file | The earlier reason, or `AM05` | As for an unrecorded `reject_payment`, at any height, but only with a verified entry. |

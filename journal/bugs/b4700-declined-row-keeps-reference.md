@@ -6,4 +6,4 @@
   A rejection that a rerun had only read from the replicas had no height either.
 - **Fix:** Both count towards that height.
 - **Cost:** The query waits until f + 1 replicas have the block.
-- **Test:** `a_declined_row_gets_its_successor_although_replicas_lag` and `a_rerun_offers_the_same_successor_although_its_last_replicas_lag`. Both fail without the fix.
+- **Test:** `a_declined_row_gets_its_successor_although_replicas_lag` and `a_rerun_offers_the_same_successor_although_its_last_replicas_lag`. Both fail without the fix, and the finder's script passes with it.

@@ -28,7 +28,7 @@
 
   Refusing both would need a statement of the accounts before every first run, as in [B1806](b1806-rejected-copy-pays-again.md). Recurring lists would then always run with the option, which would stop no copy of them.
 - **Second reading.** A model that had not written the argument accepts it for a new id with a new date or an edit: nothing links such a copy to its original but equal payments, which valid lists have too.
-  It rejected the argument for a new date after the lifetime. The manual asks for a unique id, the other checks already refuse its reuse, and the history had the evidence. The lookup of the first row is its fix.
+  It rejected the argument for a new date after the lifetime. The manual asks for a unique id, the other checks already refuse its reuse, and the history had the evidence. The lookup of the first row is its fix. On four real replicas, such a copy paid again before it, and now stops.
   That still misses a copy with a retyped id, another tag key, or a first row that the first run did not send. Each further row or key would be one more search of the whole history.
   An index of declarations would close those and the case of own references, but needs a new disk format; it was not tried.
 - **Test:** `renamed_lists::*`, of which `a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path` fails without the lookup, `no_payment_is_made_twice_or_misreported`, `test_a_completed_list_pays_only_its_added_rows`.
