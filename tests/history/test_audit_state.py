@@ -2,10 +2,12 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 
 from .cluster import Cluster, flip_byte
+from .test_copied_directories import copy_directories, restore_directories
 
 
 def test_state_keeps_no_verdict_on_what_was_not_verified(tmp_path):
@@ -40,6 +42,33 @@ def test_state_keeps_no_verdict_on_what_was_not_verified(tmp_path):
         flip_byte(path, path.stat().st_size - 1)
         for _ in range(2):
             assert "chain state" in run_audit(6)["message"]
+
+
+def test_state_of_an_abandoned_chain_gives_no_verdict(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        state, later_state = tmp_path / "state.json", tmp_path / "later.json"
+
+        def pay_up_to(height):
+            cluster.pay_until(
+                f"block {height}", lambda: cluster.get_status(0)["certified_height"] > height
+            )
+
+        cluster.start_replicas(cluster.members)
+        height = cluster.pay_transfers(0, 1, 1, 100)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        copy_directories(cluster, cluster.members)
+        cluster.start_replicas(cluster.members)
+        pay_up_to(height + 50)
+        abandoned_height = cluster.expect_exit(0, 0, "audit", "--state", state)["last_height"]
+        shutil.copy(state, later_state)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        restore_directories(cluster, cluster.members)
+        expected = cluster.expect_exit(0, 0, "audit")["last_height"]
+        assert cluster.expect_exit(0, 0, "audit", "--state", state)["last_height"] == expected
+        cluster.start_replicas(cluster.members)
+        pay_up_to(abandoned_height + 10)
+        result = cluster.run_command(0, "audit", "--state", later_state)
+        assert (result.returncode, "delete that file" in result.stderr) == (1, True)
 
 
 def test_index_of_a_segment_that_was_open_is_verified(tmp_path):

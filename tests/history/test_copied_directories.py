@@ -4,6 +4,9 @@ import os
 import shutil
 import signal
 import subprocess
+import time
+
+import pytest
 
 from .cluster import TIMEOUT_S, Cluster
 
@@ -17,6 +20,30 @@ def restore_directories(cluster, members):
     for home in map(cluster.get_home, members):
         shutil.rmtree(home / "data")
         (home / "copy").rename(home / "data")
+
+
+def copy_running_replica(cluster, member):
+    cluster.processes[member].send_signal(signal.SIGSTOP)
+    os.waitpid(cluster.processes[member].pid, os.WUNTRACED)
+    copy_directories(cluster, [member])
+    cluster.processes[member].send_signal(signal.SIGCONT)
+
+
+def overwrite_directory(source, target):
+    rsync = ["rsync", "--archive", "--checksum", "--delete", f"{source}/", f"{target}/"]
+    subprocess.run(rsync, check=True)
+
+
+def change_addresses(cluster):
+    """Return the members' files of key changes."""
+    ports = [line.strip('"').rsplit(":")[1] for line in cluster.listen_settings[1][:2]]
+    options = ["--key", cluster.get_home(1) / "admin.key"]
+    options += ["--peer-address", f"localhost:{ports[0]}"]
+    options += ["--client-address", f"localhost:{ports[1]}"]
+    cluster.expect_exit(0, 1, "admin", "set-addresses", *options)
+    paths = [cluster.get_home(member) / "genesis.changes.json" for member in cluster.members]
+    cluster.pay_until("all know the change", lambda: all(own.exists() for own in paths))
+    return paths
 
 
 def read_log(cluster, member):
@@ -72,19 +99,26 @@ def test_moved_directory_rejoins_once_and_waits_for_a_needed_member(tmp_path):
         cluster.pay_transfers(3, 1, 1, 100)
 
 
-def test_search_ignores_an_abandoned_chain_whose_heights_are_pruned(tmp_path):
+@pytest.mark.parametrize("copies", ["files", "one older", "volumes"])
+def test_search_ignores_an_abandoned_chain_whose_heights_are_pruned(tmp_path, copies):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         cluster.start_replicas(cluster.members)
-        cluster.pay_transfers(0, 1, 1, 100)
-        cluster.stop_replicas(cluster.members, signal.SIGTERM)
-        copy_directories(cluster, cluster.members)
-        cluster.start_replicas(cluster.members)
+        for members in [[3], [0, 1, 2]] if copies == "one older" else [cluster.members]:
+            cluster.pay_transfers(3, 1, 1, 100)
+            cluster.stop_replicas(cluster.members, signal.SIGTERM)
+            copy_directories(cluster, members)
+            cluster.start_replicas(cluster.members)
         cluster.start_archives([3])
         earlier = set(cluster.payments[0])
-        cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 3)
+        height = cluster.pay_transfers(0, 1, 1, 100)
         [abandoned] = set(cluster.payments[0]) - earlier
+        # Unless all copies are detected and equal, the new chain's first blocks must be lower.
+        cluster.wait_for_archive(height + (0 if copies == "files" else 150), 3)
         cluster.stop_members(cluster.members, signal.SIGTERM)
         restore_directories(cluster, cluster.members)
+        if copies == "volumes":
+            for home in map(cluster.get_home, cluster.members):
+                (home / "data" / "origin").unlink(missing_ok=True)
         cluster.start_replicas(cluster.members)
         cluster.start_pruning("--waive-archives")
         paths = cluster.get_home(3).glob("archive/**/*.blocks")
@@ -97,7 +131,6 @@ def test_search_ignores_an_abandoned_chain_whose_heights_are_pruned(tmp_path):
 
 def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
-        homes = [cluster.get_home(member) for member in cluster.members]
         cluster.start_replicas(cluster.members)
         cluster.pay_transfers(0, 1, 1, 100)
         cluster.stop_replicas(cluster.members, signal.SIGTERM)
@@ -105,14 +138,7 @@ def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it
         cluster.start_replicas(cluster.members)
         cluster.start_archives([0])
         cluster.wait_for_snapshot(0)
-        ports = [line.strip('"').rsplit(":")[1] for line in cluster.listen_settings[1][:2]]
-        addresses = ("--peer-address", f"localhost:{ports[0]}")
-        addresses += ("--client-address", f"localhost:{ports[1]}")
-        cluster.expect_exit(
-            0, 1, "admin", "set-addresses", "--key", homes[1] / "admin.key", *addresses
-        )
-        paths = [home / "genesis.changes.json" for home in homes]
-        cluster.pay_until("all know the change", lambda: all(own.exists() for own in paths))
+        paths = change_addresses(cluster)
         cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 0)
         cluster.stop_members(cluster.members, signal.SIGTERM)
         restore_directories(cluster, cluster.members)
@@ -128,16 +154,58 @@ def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it
         assert not paths[0].exists()
 
 
+def test_archives_that_run_through_a_continuation_drop_its_abandoned_change(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_members(cluster.members)
+        cluster.pay_transfers(2, 3, 1, 100)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        copy_directories(cluster, cluster.members)
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(0, 1, 1, 100)
+        [abandoned] = cluster.payments[0]
+        cluster.wait_for_snapshot(0)
+        paths = change_addresses(cluster)
+        end_height = cluster.pay_transfers(2, 3, 1, 100)
+        for member in cluster.members:
+            cluster.wait_for_archive(end_height, member)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        restore_directories(cluster, cluster.members)
+        for path in paths:
+            path.unlink()
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(0, 1, 1, 100)
+        del cluster.payments[1][abandoned]
+        cluster.start_pruning()
+        cluster.wait_for_pruning(end_height)
+        cluster.set_retention("--forever")
+        cluster.wait_for_archive(cluster.get_status(1)["certified_height"], 1)
+        assert cluster.assert_payments(1) == 1
+        assert not any(path.exists() for path in paths)
+
+
+def test_copy_that_is_written_over_its_original_is_detected(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        data, copy = cluster.get_home(3) / "data", cluster.get_home(3) / "copy"
+        cluster.start_replicas(cluster.members)
+        cluster.wait_until("origin exists", (data / "origin").exists)
+        copy_running_replica(cluster, 3)
+        copied_bytes, deadline = (copy / "origin").read_bytes(), time.monotonic() + TIMEOUT_S
+        while (data / "origin").read_bytes() == copied_bytes and time.monotonic() < deadline:
+            time.sleep(0.1)
+        cluster.stop_replicas([3])
+        overwrite_directory(copy, data)
+        cluster.start_replicas([3])
+        assert "is a copy, so" in read_log(cluster, 3)
+
+
 def test_copy_of_a_running_replica_is_detected_and_its_proven_loss_disputes_no_block(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         data, copy = cluster.get_home(3) / "data", cluster.get_home(3) / "copy"
         cluster.start_replicas(cluster.members)
         cluster.pay_transfers(0, 1, 1, 100)
         cluster.wait_until("origin exists", (data / "origin").exists)
-        cluster.processes[3].send_signal(signal.SIGSTOP)
-        os.waitpid(cluster.processes[3].pid, os.WUNTRACED)
-        copy_directories(cluster, [3])
-        cluster.processes[3].send_signal(signal.SIGCONT)
+        cluster.wait_until("the first start is recorded", (data / "restorations").exists)
+        copy_running_replica(cluster, 3)
         cluster.start_archives([3])
         height = cluster.pay_transfers(3, 1, 1, 100)
         [reference] = cluster.payments[3]
@@ -150,10 +218,15 @@ def test_copy_of_a_running_replica_is_detected_and_its_proven_loss_disputes_no_b
         cluster.stop_members([3])
         cluster.start_pruning("--waive-archives")
         cluster.wait_for_pruning(cluster.pay_transfers(0, 1, 1, 100) + 100)
-        rsync = ["rsync", "--archive", "--checksum", "--delete", f"{copy}/", f"{data}/"]
-        subprocess.run(rsync, check=True)
+        overwrite_directory(copy, data)
+        records = data / "restorations"
+        record_bytes = records.stat().st_size
+
+        def has_new_record():
+            return records.stat().st_size > record_bytes
+
         cluster.start_members([3])
         assert "is a copy, so" in read_log(cluster, 3)
         cluster.wait_until("origin is renewed again", is_renewed)
-        assert not (data / "restorations").exists()
+        cluster.pay_until("the start is recorded", has_new_record)
         cluster.expect_exit(0, 3, "find-payment", "--bank", 3, "--reference", reference)

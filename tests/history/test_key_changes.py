@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from .cluster import Cluster
+from .cluster import Cluster, flip_byte
 
 
 def replace_keys(cluster, member):
@@ -31,6 +31,26 @@ def test_older_copy_of_an_archive_passes_after_its_signers_have_replaced_their_k
         cluster.expect_exit(0, 0, "audit", "--archive", copy)
         search = ("find-payment", "--bank", 0, "--reference", reference)
         cluster.expect_exit(0, 0, *search, "--archive", copy)
+
+
+def test_damaged_file_of_key_changes_is_replaced_from_the_other(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        home = cluster.get_home(0)
+        paths = [home / "genesis.changes.json", home / "data" / "key-changes.json"]
+        cluster.start_members(cluster.members)
+        replace_keys(cluster, 1)
+        contents = paths[0].read_bytes()
+        for path in paths:
+            flip_byte(path, len(contents) // 2)
+            cluster.wait_for_archive(cluster.pay_transfers(2, 3, 1, 100), 0)
+            cluster.stop_replicas([0], signal.SIGTERM)
+            cluster.start_replicas([0])
+            assert path.read_bytes() == contents
+
+        # A longer file may have a later change.
+        cluster.stop_members([0], signal.SIGTERM)
+        paths[0].write_bytes(contents + b",")
+        assert cluster.run_command(0, "start").returncode == 1
 
 
 def test_scrub_keeps_the_states_that_unknown_keys_have_signed(tmp_path):

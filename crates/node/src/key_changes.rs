@@ -6,12 +6,37 @@ use wulan_client::ChangeFile;
 
 use wulan_storage::Storage;
 use wulan_storage::file_system::{FileSystem, OsFileSystem, is_descriptor_error};
-use wulan_types::KeyHistory;
+use wulan_types::{Ed25519, Genesis, KeyHistory};
 
 use crate::Home;
 use crate::process::stop_after_failed_write;
 
+/// Returns the one of `files` that is invalid, if the other is valid and has the same length. A
+/// file of another length may have had more changes, without which retired keys would be trusted.
+pub(crate) fn find_damaged_copy<'a>(
+    files: &'a [ChangeFile; 2],
+    genesis: &Genesis,
+) -> Option<&'a ChangeFile> {
+    let [first, second] = files.each_ref().map(|file| std::fs::metadata(&file.0).ok());
+    if first?.len() != second?.len() {
+        return None;
+    }
+    let [first, second] = files.each_ref().map(|file| std::fs::read(&file.0).ok());
+    if first? == second? {
+        return None;
+    }
+    let is_invalid = |file: &&ChangeFile| {
+        let result = file.extend_history(&mut KeyHistory::new(genesis, Arc::new(Ed25519)));
+        result.is_err_and(|error| error.cause.raw_os_error().is_none())
+    };
+    match Vec::from_iter(files.iter().filter(is_invalid))[..] {
+        [file] => Some(file),
+        _ => None,
+    }
+}
+
 pub(crate) struct KeyChangeHandler {
+    genesis: Arc<Genesis>,
     stored_file: ChangeFile,
     public_file: ChangeFile,
 
@@ -24,7 +49,13 @@ impl KeyChangeHandler {
     pub fn new(home: &Home, storage: Arc<Storage>) -> Self {
         let stored_file = Home::get_stored_change_file(&home.config);
         let public_file = home.public_change_file.clone();
-        let mut handler = Self { stored_file, public_file, storage, unstored_history: None };
+        let mut handler = Self {
+            genesis: home.genesis.clone(),
+            stored_file,
+            public_file,
+            storage,
+            unstored_history: None,
+        };
         // Snapshots must not depend on a file outside the data directory.
         handler.store_history(&Arc::new(KeyHistory::clone(&home.key_history)));
         handler
@@ -41,6 +72,12 @@ impl KeyChangeHandler {
     /// Blocks for four syncs, which is rare enough for the core thread.
     pub fn store_history(&mut self, history: &Arc<KeyHistory>) {
         self.storage.set_committee(history.get_committee().clone());
+        let files = [self.stored_file.clone(), self.public_file.clone()];
+        if let Some(ChangeFile(path)) = find_damaged_copy(&files, &self.genesis) {
+            tracing::warn!(?path, "replacing a damaged file of key changes");
+            // If this fails, so does the write.
+            _ = std::fs::remove_file(path);
+        }
         // The wait may end between a failed write and a later read of this flag.
         let awaits_space = self.storage.awaits_space();
         let result = loop {

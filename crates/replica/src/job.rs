@@ -11,8 +11,8 @@ use wulan_ledger::{
 use wulan_mempool::{CodingResult, CodingTask};
 use wulan_storage::Store;
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, Keyring, Micros, NO_REPLICA, NodeId, ReplicaId, RulesVersion,
-    SnapshotCertificate, SnapshotManifest,
+    BlockHeader, Chunk, Digest, Genesis, Height, Keyring, Micros, NO_REPLICA, NodeId, ReplicaId,
+    RulesVersion, SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::executor::Executor;
@@ -24,7 +24,7 @@ use crate::snapshot_chunks::{
     LoadError, SnapshotDraft, link_chunks, load_snapshot, store_chunk, store_pages,
 };
 use crate::terminal_service::ReadUsage;
-use crate::transfer::{DownloadedBlock, FillResult, read_response, store_blocks};
+use crate::transfer::{DownloadedBlock, FillResult, HeaderProbe, read_response, store_blocks};
 use crate::{HeightSignature, TransferRequest, TransferResponse};
 
 /// Background work. The driver returns its result as `Event::JobFinished`.
@@ -70,6 +70,9 @@ pub(crate) enum Task {
     History(Box<HistoryTask>, Keyring),
     Code(CodingTask),
     SignHeaders(ReplicaId, Box<SignatureRequest>),
+    /// With a member's answer.
+    CompareHeader(HeaderProbe, Box<BlockHeader>),
+    MarkChainAsAbandoned,
 }
 
 pub(crate) enum TaskResult {
@@ -89,6 +92,8 @@ pub(crate) enum TaskResult {
     History(Box<HistoryResult>),
     Coded(CodingResult),
     HeadersSigned(ReplicaId, Vec<HeightSignature>),
+    HeaderCompared { probe: HeaderProbe, is_different: bool },
+    ChainMarkedAsAbandoned,
 }
 
 impl Job {
@@ -145,6 +150,15 @@ impl Job {
             Task::Code(task) => TaskResult::Coded(task.run_task()),
             Task::SignHeaders(peer, request) => {
                 TaskResult::HeadersSigned(peer, request.sign_headers(store).unwrap_or_default())
+            }
+            Task::CompareHeader(probe, header) => {
+                let own_block = store.read_block_only(probe.height);
+                let is_different = own_block.is_ok_and(|own| own.header != *header);
+                TaskResult::HeaderCompared { probe, is_different }
+            }
+            Task::MarkChainAsAbandoned => {
+                store.mark_chain_as_abandoned()?;
+                TaskResult::ChainMarkedAsAbandoned
             }
             Task::Serve { peer, member, id, request, recent_blocks, .. } => {
                 let (response, byte_count) =

@@ -64,6 +64,8 @@ pub enum PeerMessage {
         nonce: Digest,
     },
     EarlyReceipt(crate::EarlyReceiptMessage),
+    /// The lowest runs of the sender's archive, for the fault margin. Release 0.5.0 cannot decode it.
+    ArchivedHeights(Vec<wulan_types::HeightRange>),
 }
 
 impl PeerMessage {

@@ -32,6 +32,8 @@ pub(crate) struct Peer {
     pub retained_statements: Vec<LatestStatements>,
     /// When `retained_statements` was last brought up to date.
     pub retained_at: Micros,
+    /// The heights that it has claimed to archive, and when.
+    pub archive_claim: (rangemap::RangeInclusiveSet<Height>, Micros),
     pub handshake_limit: IntervalLimit,
     pub sample_limit: IntervalLimit,
     pub resume_limit: IntervalLimit,

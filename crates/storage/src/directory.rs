@@ -17,7 +17,7 @@ use crate::history::{
 use crate::layout::Layout;
 use crate::log::scan_certified_heights;
 use crate::manifest::Manifest;
-use crate::restorations::{Restoration, read_restorations};
+use crate::restorations::{Restoration, read_restorations, reject_abandoned_directory};
 use crate::snapshots::{ChunkStore, list_chain_states, read_chain_state};
 
 /// The blocks that a data directory had when it was opened. It follows them into new segments.
@@ -34,6 +34,7 @@ pub struct HistoryDirectory {
 impl HistoryDirectory {
     /// Opens the segments, the fragments and the log after the latest snapshot.
     pub fn open(data_directory: &Path) -> Result<Self, StorageError> {
+        reject_abandoned_directory(data_directory)?;
         Self::open_on_file_system(Arc::new(OsFileSystem), data_directory, true)
     }
 
@@ -129,7 +130,7 @@ impl HistoryDirectory {
         self.history.list_gaps()
     }
 
-    /// Lists the sealed segments, without ids. One that is being sealed may lack a file yet.
+    /// Lists the sealed segments, without ids.
     pub fn list_segments(&self) -> Vec<Segment> {
         self.history.list_sealed_segments()
     }

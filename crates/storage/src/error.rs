@@ -41,6 +41,10 @@ pub enum StorageError {
         "marker_file {0} is damaged or is not a marker; correct the setting, or delete the file if the data directory is current or empty"
     )]
     InvalidMarker(PathBuf),
+    #[error(
+        "the members have abandoned blocks of this data directory; start the observer with an empty one, or delete {0} to read the abandoned blocks"
+    )]
+    AbandonedChain(PathBuf),
 }
 
 /// Adds a path to an I/O error and keeps its kind.

@@ -33,6 +33,10 @@ pub(crate) struct Layout {
     pub secret: Digest,
 }
 
+pub(crate) fn get_abandonment_path(root: &Path) -> PathBuf {
+    root.join("abandoned")
+}
+
 impl Layout {
     pub fn get_log_directory(&self) -> PathBuf {
         self.root.join("log")

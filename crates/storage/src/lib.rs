@@ -26,7 +26,7 @@ pub use config::StorageConfig;
 pub use directory::HistoryDirectory;
 pub use error::StorageError;
 pub use log::{Log, Recovery, ReplaySummary, SteppedLog};
-pub use restorations::Restoration;
+pub use restorations::{Restoration, reject_abandoned_directory};
 pub use snapshots::{
     CheckpointStore, SnapshotLeases, SnapshotStore, adopt_chain_state, verify_chain_state,
 };

@@ -1,21 +1,25 @@
-//! The starts on a copy of the data directory. If the consortium has continued from such copies,
-//! an archive's blocks between the copy's last one and that start belong to an abandoned chain.
+//! What a data directory records about a continuation from old copies, which abandons a chain.
 
 use std::io;
+use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{Height, Micros, decode, encode};
 
-use crate::Storage;
 use crate::file_system::allow_missing;
-use crate::layout::Layout;
+use crate::layout::{Layout, get_abandonment_path};
+use crate::{Storage, StorageError};
 
+/// A start, which may have followed a continuation. If an archive has a block above `ledger_height`
+/// from before `unix_time`, its blocks above `height` may be abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Restoration {
-    /// The copy's last certified block.
+    /// The data directory's last certified block at the start.
     pub height: Height,
-    /// Of the latest start at that height, in microseconds since the Unix epoch.
+    /// The ledger has no later block from before `unix_time`. It is at least `height`.
+    pub ledger_height: Height,
+    /// In microseconds since the Unix epoch.
     pub unix_time: Micros,
 }
 
@@ -25,16 +29,25 @@ pub(crate) fn read_restorations(layout: &Layout) -> io::Result<Vec<Restoration>>
     Ok(bytes.and_then(|bytes| decode(&bytes).ok()).unwrap_or_default())
 }
 
+/// Fails if the node of `data_directory` has found that the members have another chain.
+pub fn reject_abandoned_directory(data_directory: &Path) -> Result<(), StorageError> {
+    let path = get_abandonment_path(data_directory);
+    if path.exists() { Err(StorageError::AbandonedChain(path)) } else { Ok(()) }
+}
+
 impl Storage {
-    /// Records the start on a copy, once the replica votes. A logged rejoin shows that the other
-    /// members have kept the chain beyond the copy, so then it records nothing.
+    /// Returns whether a peer has proven a loss, which shows that the chain went on beyond this disk.
+    pub fn has_logged_rejoin(&self) -> bool {
+        self.has_logged_rejoin.load(Relaxed)
+    }
+
     pub fn record_restoration(&self, restoration: Restoration) -> io::Result<()> {
-        if self.has_logged_rejoin.load(Relaxed) {
-            return Ok(());
-        }
+        let _guard = self.restorations_lock.lock();
         let mut restorations = read_restorations(&self.layout)?;
-        restorations.retain(|own| own.height < restoration.height);
+        let get_heights = |own: &Restoration| (own.height, own.ledger_height);
+        restorations.retain(|own| get_heights(own) != get_heights(&restoration));
         restorations.push(restoration);
+        restorations.sort_by_key(get_heights);
         let path = self.layout.get_restorations_path();
         self.layout.file_system.replace_file(&path, &encode(&restorations))
     }

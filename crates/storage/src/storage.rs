@@ -16,7 +16,7 @@ use crate::history::{
     HeightContext, History, HistoryAccess, HistoryGaps, HistoryReader, HistoryStore, LegacyHistory,
     ReadError, Sealer, Segment, StoredBlock, count_heights,
 };
-use crate::layout::Layout;
+use crate::layout::{Layout, get_abandonment_path};
 use crate::log::{Allocator, LogQueue};
 use crate::maintenance::Maintenance;
 use crate::manifest::ManifestFile;
@@ -39,6 +39,7 @@ pub struct Storage {
     pub(crate) chunks: Arc<ChunkStore>,
     /// Whether this process has logged a rejoin for a loss, or has continued one.
     pub(crate) has_logged_rejoin: AtomicBool,
+    pub(crate) restorations_lock: Mutex<()>,
     checkpoints: CheckpointFiles,
     lock_file: Box<dyn File>,
 }
@@ -82,6 +83,7 @@ impl Storage {
             snapshots,
             chunks,
             has_logged_rejoin: AtomicBool::new(false),
+            restorations_lock: Mutex::default(),
             lock_file,
         })
     }
@@ -209,6 +211,10 @@ impl HistoryStore for Storage {
         if self.can_grow() {
             self.history.cache_requests(height, requests);
         }
+    }
+
+    fn mark_chain_as_abandoned(&self) -> io::Result<()> {
+        self.layout.file_system.replace_file(&get_abandonment_path(&self.layout.root), &[])
     }
 }
 

@@ -173,6 +173,9 @@ pub struct Environment {
     /// Whether an archive is installed, and does not answer or cannot reach its location.
     #[serde(default)]
     pub is_archive_down: bool,
+    /// Whether the own archive is known to have a coded batch, of which it stores one shard.
+    #[serde(default)]
+    pub has_coded_archive: bool,
     /// Whether the process has started on a full disk, and may store nothing until it has pruned.
     #[serde(default)]
     pub awaits_space: bool,

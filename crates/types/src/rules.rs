@@ -60,6 +60,8 @@ pub struct Rules {
     pub shares_generated_entries: bool,
     /// The first ledger time needs a terminal's clock, also if all members' clocks agree.
     pub confirms_first_time: bool,
+    /// Members tell each other which blocks their archives have, once some were pruned under a waiver.
+    pub announces_archived_heights: bool,
 }
 
 impl Rules {
@@ -82,6 +84,7 @@ impl Rules {
             limits_lane_excess: has_version_6,
             shares_generated_entries: has_version_6,
             confirms_first_time: has_version_6,
+            announces_archived_heights: has_version_6,
         }
     }
 }

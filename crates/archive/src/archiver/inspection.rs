@@ -34,7 +34,7 @@ struct Verification {
     heights_without_remittances: HeightSet,
     /// Whether the last block has a certificate that no holder of retired keys can make.
     has_unforgeable_end: bool,
-    lacks_payloads: bool,
+    heights_without_payloads: HeightSet,
     unreadable_files: BTreeSet<SegmentFile>,
 }
 
@@ -65,17 +65,20 @@ impl Archiver {
 
     fn verify_files(&self, segment: Segment) -> Result<Verification> {
         let identity = self.member.get_identity();
-        let history = self.merge_key_history(&self.member.read_key_history()?)?;
+        let history = self.reload_key_history()?;
         let (mut changes, mut incomplete_blocks) = (Vec::new(), Vec::new());
         let (committee, mut has_unforgeable_end) = (history.get_committee(), false);
-        let mut lacks_payloads = false;
+        let (mut heights_without_payloads, mut has_coded_batches) = (HeightSet::new(), false);
         let mut visit_block = |stored: &StoredBlock| {
             changes.extend(CertifiedChange::from_block(&stored.block, &stored.certificate));
             let remittances = RemittanceCollector::from_stored_block(stored, identity.bank);
             if remittances.count_missing_requests() > 0 {
                 incomplete_blocks.push((stored.get_height(), remittances));
             }
-            lacks_payloads |= stored.batches.iter().any(|batch| lacks_partial_payloads(batch));
+            if stored.batches.iter().any(|batch| lacks_partial_payloads(batch)) {
+                heights_without_payloads.insert(stored.get_height()..=stored.get_height());
+            }
+            has_coded_batches |= stored.batches.iter().any(|batch| batch.is_coded());
             has_unforgeable_end = stored.get_height() == segment.last_height
                 && stored.certificate.is_unforgeable(committee);
         };
@@ -83,6 +86,7 @@ impl Archiver {
         let (cluster_id, depth) = (identity.cluster_id, VerificationDepth::Signatures(committee));
         let mut report =
             verify_segment_with(source.clone(), cluster_id, segment, depth, &mut visit_block)?;
+        self.state.lock().inventory.has_coded_batches |= has_coded_batches;
         // A change of an abandoned chain has a valid certificate too.
         let disputed = self.state.lock().inventory.list_unresolved_heights();
         changes.retain(|own| !disputed.contains(&own.certificate.header.height));
@@ -106,7 +110,7 @@ impl Archiver {
             report,
             heights_without_remittances,
             has_unforgeable_end,
-            lacks_payloads,
+            heights_without_payloads,
             unreadable_files,
         })
     }
@@ -137,7 +141,7 @@ impl Archiver {
             mut report,
             heights_without_remittances,
             has_unforgeable_end,
-            lacks_payloads,
+            heights_without_payloads,
             unreadable_files,
         } = verification;
         let id = report.description.map(|description| description.id);
@@ -163,9 +167,11 @@ impl Archiver {
         let is_lost = !is_trusted || SegmentFile::REQUIRED.into_iter().any(is_damaged);
         // Once a block is pruned, its `partial` payloads may exist nowhere.
         let is_retained = (1..=segment.last_height).contains(&self.state.lock().watermark);
-        let segment_level = if lacks_payloads && is_retained {
-            Completeness::Blocks
-        } else if is_damaged(SegmentFile::Remittances) {
+        let lacks_payloads = !heights_without_payloads.is_empty();
+        if is_retained {
+            report.missing_shares.extend(heights_without_payloads);
+        }
+        let segment_level = if is_damaged(SegmentFile::Remittances) {
             Completeness::Share
         } else {
             Completeness::Remittances

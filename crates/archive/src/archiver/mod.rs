@@ -20,7 +20,7 @@ use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail};
 use parking_lot::Mutex;
-use wulan_types::{KeyHistory, ReplicaId, SECOND};
+use wulan_types::{CertifiedChange, KeyHistory, ReplicaId, SECOND};
 
 use self::repair::RepairSchedule;
 use self::scrub::ScrubSchedule;
@@ -30,7 +30,7 @@ use crate::assembly::Assembler;
 use crate::remote::{Server, Service};
 use crate::store::Inventory;
 use crate::{
-    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, Heights,
+    ArchiveConfig, ArchiveIdentity, ArchiveStatus, ArchiveStore, CheckDepth, HeightSet, Heights,
     LegacyArchiveReader, LocalHistory, PeerCatalog,
 };
 
@@ -123,6 +123,12 @@ struct Archiver {
 
 fn get_last_change_height(history: &KeyHistory) -> wulan_types::Height {
     history.get_changes().last().map_or(0, |change| change.certificate.header.height)
+}
+
+/// Returns whether `change` has one of the `disputed` heights, and is not among the `trusted` ones.
+fn may_be_abandoned(change: &CertifiedChange, disputed: &HeightSet, trusted: &KeyHistory) -> bool {
+    let header = &change.certificate.header;
+    disputed.contains(&header.height) && trusted.find_change_header(header.height) != Some(header)
 }
 
 fn get_unix_time_s() -> u64 {
@@ -242,6 +248,23 @@ impl Archiver {
         Ok(())
     }
 
+    /// Adds the member's stored changes. A disputed change that is no longer among them is dropped,
+    /// since the consortium has continued from old copies while this process ran.
+    fn reload_key_history(&self) -> Result<KeyHistory> {
+        let stored = self.member.read_key_history()?;
+        let mut history = self.key_history.lock();
+        let disputed = self.state.lock().inventory.list_unresolved_heights();
+        let is_abandoned = |change| may_be_abandoned(change, &disputed, &stored);
+        if let Some(index) = history.get_changes().iter().position(is_abandoned) {
+            tracing::warn!(number = index + 1, "dropping a key change of an abandoned chain");
+            let mut remaining = stored.clone();
+            remaining.add_changes(&history.get_changes()[..index])?;
+            *history = remaining;
+        }
+        drop(history);
+        self.merge_key_history(&stored)
+    }
+
     /// Returns the key history, with the changes of `other` added.
     fn merge_key_history(&self, other: &KeyHistory) -> Result<KeyHistory> {
         let mut history = self.key_history.lock();
@@ -274,8 +297,16 @@ impl Archiver {
 
     /// Exchanges the key changes with `assembler`, and tells it which own blocks are proven.
     fn update_assembler(&self, assembler: &mut Assembler) -> Result<()> {
-        self.merge_key_history(&self.member.read_key_history()?)?;
-        assembler.key_history = self.adopt_archived_changes(&assembler.key_history)?;
+        let mut history = self.reload_key_history()?;
+        let disputed = self.state.lock().inventory.disputed_heights.clone();
+        // The assembler may still have a dropped change. An inspection adopts a proven one.
+        for change in assembler.key_history.get_changes() {
+            if may_be_abandoned(change, &disputed, &history) {
+                break;
+            }
+            history.add_change(change)?;
+        }
+        assembler.key_history = self.adopt_archived_changes(&history)?;
         self.state.lock().inform_assembler(assembler);
         Ok(())
     }
@@ -283,7 +314,7 @@ impl Archiver {
     /// A replica stores a key change before any later certificate, so the keys cover all of `local`.
     fn create_assembler(&self, mut local: LocalHistory) -> Result<Assembler> {
         local.readers.extend(self.member.get_imported_archive().map(|archive| archive as _));
-        let key_history = self.merge_key_history(&self.member.read_key_history()?)?;
+        let key_history = self.reload_key_history()?;
         let mut assembler = Assembler::new(self.member.get_replica_id(), key_history, local);
         let state = self.state.lock();
         assembler.own_archive = Some(self.store.clone());
@@ -332,6 +363,10 @@ impl Service for Archiver {
 
     fn get_status(&self) -> ArchiveStatus {
         self.state.lock().create_status(get_unix_time_s())
+    }
+
+    fn has_coded_batches(&self) -> bool {
+        self.state.lock().inventory.has_coded_batches
     }
 
     fn start_check(&self, depth: CheckDepth) -> u64 {

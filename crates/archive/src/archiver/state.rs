@@ -104,6 +104,7 @@ impl State {
             self.inventory.inherited_heights =
                 &self.inventory.inherited_heights & &stored.inherited_heights;
             self.inventory.suspended_heights.clear();
+            self.inventory.has_coded_batches |= stored.has_coded_batches;
             self.inventory.disputed_heights.extend(stored.disputed_heights.clone());
             self.inventory.uncompared_height =
                 Some(self.inventory.get_uncompared_height().max(stored.get_uncompared_height()));

@@ -63,7 +63,9 @@ impl Assembler {
         let (first_height, cluster_id) = (*heights.start(), self.get_cluster_id());
         let proofs = &mut self.proofs;
         proofs.digests = proofs.digests.split_off(&first_height);
-        for header in self.key_history.get_changes().iter().map(|own| &own.certificate.header) {
+        let headers = self.key_history.get_changes().iter().map(|own| &own.certificate.header);
+        // A change of an abandoned chain has a valid certificate too.
+        for header in headers.filter(|own| !self.disputed_heights.contains(&own.height)) {
             proofs.digests.insert(header.height, header.compute_digest(&cluster_id));
             proofs.digests.insert(header.height - 1, header.parent);
         }

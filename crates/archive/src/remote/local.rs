@@ -107,6 +107,13 @@ impl LocalArchive {
         result
     }
 
+    pub fn has_coded_batches(&self) -> io::Result<bool> {
+        match self.send_command(Request::HasCodedBatches)? {
+            Response::HasCodedBatches(has_coded_batches) => Ok(has_coded_batches),
+            _ => Err(create_protocol_error()),
+        }
+    }
+
     /// Returns the number that `last_check` reaches when the check has ended.
     pub fn start_check(&self, depth: CheckDepth) -> io::Result<u64> {
         match self.send_command(Request::StartCheck(depth))? {

@@ -37,6 +37,7 @@ pub(super) enum Request {
     /// Like `RestrictToPeer`, which release 0.5.0 sends, with a share of the rate for this member.
     /// The response is `Restricted`; an archive of release 0.5.0 closes the connection.
     RestrictToMember(ReplicaId),
+    HasCodedBatches,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -48,6 +49,7 @@ pub(super) enum Response {
     Status(Box<ArchiveStatus>),
     CheckNumber(u64),
     Restricted,
+    HasCodedBatches(bool),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

@@ -34,6 +34,7 @@ pub(crate) trait Service: Send + Sync {
     /// Fails if retired keys may have forged the segment of `heights`.
     fn confirm_proof(&self, heights: &Heights) -> io::Result<()>;
     fn get_status(&self) -> ArchiveStatus;
+    fn has_coded_batches(&self) -> bool;
     fn start_check(&self, depth: CheckDepth) -> u64;
 }
 
@@ -103,6 +104,9 @@ impl Server {
                     Response::Restricted
                 }
                 Request::GetStatus if !is_peer => Response::Status(service.get_status().into()),
+                Request::HasCodedBatches if !is_peer => {
+                    Response::HasCodedBatches(service.has_coded_batches())
+                }
                 Request::StartCheck(depth) if !is_peer => {
                     Response::CheckNumber(service.start_check(depth))
                 }
@@ -182,6 +186,7 @@ fn read_store(request: &Request, store: &ArchiveStore) -> io::Result<Response> {
         Request::RestrictToPeer
         | Request::RestrictToMember(_)
         | Request::GetStatus
+        | Request::HasCodedBatches
         | Request::StartCheck(_) => Err(io::ErrorKind::PermissionDenied.into()),
     }
 }

@@ -57,30 +57,35 @@ impl ArchiveStore {
         Ok(Some(shared_height + 1..=height).filter(|run| has_difference && !run.is_empty()))
     }
 
-    /// Returns the heights above a restored copy of the data directory, if the archive has not grown
-    /// since that restoration and its last block has none of the `comparable` heights.
+    /// Returns the heights above a start of the replica, if the archive has blocks that the ledger
+    /// lacked at that time, has not grown since, and its last block has none of the `comparable` heights.
     pub(crate) fn find_restoration_dispute(
         &self,
         cluster_id: Digest,
         restorations: &[Restoration],
         comparable: &Heights,
     ) -> Result<Option<Heights>, ReadError> {
-        let find_heights = |restoration: &Restoration| {
-            let mut last_height = restoration.height;
+        let mut disputed = None;
+        for restoration in restorations.iter().rev() {
+            let (mut last_height, mut has_old_block) = (restoration.ledger_height, false);
             while let Some(segment) = (self.find_segment(last_height + 1))
                 .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
             {
                 let reader = SegmentReader::new(self.open_source(segment), cluster_id, segment);
-                let footer = allow_loss(reader.read_description(SegmentFile::Blocks))?;
-                if footer.is_some_and(|own| own.last_time >= restoration.unix_time) {
-                    return Ok(None);
+                match allow_loss(reader.read_description(SegmentFile::Blocks))? {
+                    // The archive has then also grown since every earlier start.
+                    Some(footer) if footer.last_time >= restoration.unix_time => {
+                        return Ok(disputed);
+                    }
+                    footer => has_old_block |= footer.is_some(),
                 }
                 last_height = segment.last_height;
             }
-            Ok(Some(restoration.height + 1..=last_height)
-                .filter(|run| !run.is_empty() && !comparable.contains(run.end())))
-        };
-        restorations.iter().map(find_heights).find_map(Result::transpose).transpose()
+            if has_old_block && !comparable.contains(&last_height) {
+                disputed = Some(restoration.height + 1..=last_height);
+            }
+        }
+        Ok(disputed)
     }
 
     /// Returns the heights below `child` that it disputes.

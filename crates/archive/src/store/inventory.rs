@@ -47,6 +47,9 @@ pub(crate) struct Inventory {
     /// Those of the segments with a `partial` batch whose full form no source has supplied.
     #[serde(default)]
     pub heights_without_payloads: HeightSet,
+    /// Whether a verified segment has had a coded batch. Release 0.5.0 did not record that.
+    #[serde(default)]
+    pub has_coded_batches: bool,
     /// The running scrub has verified the segments up to this height.
     pub scrubbed_height: Height,
     /// In seconds since the Unix epoch.

@@ -317,6 +317,7 @@ impl<'a> World<'a> {
             awaits_space: store.awaits_space(),
             // A simulated archive that stops counts as given up.
             is_archive_down: false,
+            has_coded_archive: false,
             scrub_age_s: statistics.history.scrub_age_s,
             archived_heights: match attests_falsely {
                 true => vec![1..=Height::from(u32::MAX)],

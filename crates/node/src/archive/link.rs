@@ -4,6 +4,7 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -20,6 +21,7 @@ const PEER_CONNECTION_LIFETIME: Duration = Duration::from_secs(300);
 pub(crate) struct ArchiveLink {
     archive: Arc<LocalArchive>,
     status: Mutex<Option<ArchiveStatus>>,
+    has_coded_batches: AtomicBool,
     peer_permits: [Semaphore; MAX_REPLICAS],
 }
 
@@ -28,6 +30,7 @@ impl ArchiveLink {
         Arc::new(Self {
             archive: Arc::new(LocalArchive::new(socket_path)),
             status: Mutex::default(),
+            has_coded_batches: AtomicBool::default(),
             peer_permits: std::array::from_fn(|_| Semaphore::new(MAX_CONNECTIONS_PER_MEMBER)),
         })
     }
@@ -43,6 +46,10 @@ impl ArchiveLink {
 
     pub fn is_down(&self) -> bool {
         self.status.lock().as_ref().is_some_and(|status| !status.is_available)
+    }
+
+    pub fn has_coded_batches(&self) -> bool {
+        self.has_coded_batches.load(Relaxed)
     }
 
     /// Returns 0 without an archive.
@@ -67,6 +74,12 @@ impl ArchiveLink {
             let fetch_status = || self.archive.fetch_status().unwrap_or_else(describe_failure);
             let status =
                 self.archive.is_installed().then(fetch_status).map(ArchiveStatus::limit_to_ledger);
+            // An archive of release 0.5.0 does not answer this.
+            if status.as_ref().is_some_and(|own| own.is_available)
+                && let Ok(has_coded_batches) = self.archive.has_coded_batches()
+            {
+                self.has_coded_batches.store(has_coded_batches, Relaxed);
+            }
             *self.status.lock() = status;
             std::thread::sleep(POLL_INTERVAL);
         }

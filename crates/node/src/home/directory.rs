@@ -151,8 +151,12 @@ impl Home {
         genesis: &Genesis,
     ) -> Result<KeyHistory> {
         let mut history = KeyHistory::new(genesis, Arc::new(Ed25519));
-        Self::get_public_change_file(home_directory).extend_history(&mut history)?;
-        Self::get_stored_change_file(config).extend_history(&mut history)?;
+        let files =
+            [Self::get_public_change_file(home_directory), Self::get_stored_change_file(config)];
+        let damaged = crate::key_changes::find_damaged_copy(&files, genesis);
+        for file in files.iter().filter(|file| damaged.is_none_or(|own| own.0 != file.0)) {
+            file.extend_history(&mut history)?;
+        }
         Ok(history)
     }
 

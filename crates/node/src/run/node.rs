@@ -153,6 +153,7 @@ impl Node {
             Ok(record_count) => inbox.push_completions([Event::Synced { record_count }]),
             Err(error) => stop_after_failed_write("a sync of the log failed", error),
         }))?;
+        wulan_storage::reject_abandoned_directory(&self.home.data_directory)?;
         if check_origin(&self.home.data_directory, self.status.clone())? {
             recovery.mark_copy();
         }

@@ -1,4 +1,4 @@
-//! Detects a data directory that was copied file by file.
+//! Detects a data directory that was copied file by file, and records each start for the archive.
 //!
 //! The file `origin` holds its own birth time, which no copy of it keeps. The replica replaces it
 //! every second, so a copy also differs if it is written over the existing file. A snapshot of the
@@ -12,9 +12,10 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 use wulan_replica::ReplicaState;
-use wulan_storage::Restoration;
 use wulan_storage::file_system::{AtomicFile, FileSystem, OpenMode, OsFileSystem, allow_missing};
 use wulan_storage::history::HistoryReader;
+use wulan_storage::{Restoration, Storage};
+use wulan_types::{Height, Micros};
 
 use crate::clock::get_unix_time;
 use crate::process::spawn_thread;
@@ -75,30 +76,60 @@ pub fn mark_directory_as_copy(data_directory: &Path) -> io::Result<()> {
     file_system.replace_file(&data_directory.join(FILE_NAME), b"1")
 }
 
+fn record_restoration(storage: &Storage, restoration: Restoration) {
+    if let Err(error) = storage.record_restoration(restoration) {
+        tracing::warn!(%error, "cannot record this start for the archive");
+    }
+}
+
+/// Waits for the first block from after the `start`, and records it. Ledger time never decreases,
+/// so an archived block that is both higher and older shows a continuation from old copies.
+fn record_first_new_block(storage: &Storage, start: Restoration) {
+    let find_new_block = |height: Height| {
+        let block = storage.find_next_block(height.max(*storage.get_heights().start())).ok()??;
+        Some(block).filter(|&(height, time)| height > start.height && time >= start.unix_time)
+    };
+    loop {
+        if let Some(latest) = find_new_block(*storage.get_heights().end()) {
+            let heights = storage.find_heights(start.unix_time..=Micros::MAX).ok();
+            let first = heights.and_then(|own| find_new_block(*own.start()));
+            let (height, unix_time) = first.unwrap_or(latest);
+            let restoration = Restoration { ledger_height: height - 1, unix_time, ..start };
+            return record_restoration(storage, restoration);
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
+}
+
 /// Returns whether `data_directory` is a copy. It stays one until `status` shows that the replica votes.
 pub(super) fn check_origin(data_directory: &Path, status: Arc<StatusSource>) -> Result<bool> {
     let path = data_directory.join(FILE_NAME);
-    if !is_copy(data_directory).with_context(|| format!("cannot read {}", path.display()))? {
-        spawn_thread("origin", move || renew_origin(&path))?;
-        return Ok(false);
+    let is_copy =
+        is_copy(data_directory).with_context(|| format!("cannot read {}", path.display()))?;
+    if is_copy {
+        tracing::warn!(
+            "the data directory is a copy, so the replica signs only after a rejoin or the answers of all members; if the original never ran after the copy, deleting {} before a start ends that wait",
+            path.display()
+        );
     }
-    tracing::warn!(
-        "the data directory is a copy, so the replica signs only after a rejoin or the answers of all members; if the original never ran after the copy, deleting {} before a start ends that wait",
-        path.display()
-    );
     let height = *status.storage.get_heights().end();
-    let restoration = Restoration { height, unix_time: get_unix_time() };
+    let start = Restoration { height, ledger_height: height, unix_time: get_unix_time() };
+    let storage = status.storage.clone();
+    spawn_thread("first-block", move || record_first_new_block(&storage, start))?;
     spawn_thread("origin", move || {
         let get_standing = || status.get_status().map(|own| own.replica.standing);
-        while !matches!(get_standing(), Some(ReplicaState::Voting | ReplicaState::Observing)) {
+        while is_copy
+            && !matches!(get_standing(), Some(ReplicaState::Voting | ReplicaState::Observing))
+        {
             std::thread::sleep(POLL_INTERVAL);
         }
-        if let Err(error) = status.storage.record_restoration(restoration) {
-            tracing::warn!(%error, "cannot record the start on a copy for the archive");
+        if is_copy && !status.storage.has_logged_rejoin() {
+            // No member has proven that the chain went on beyond this copy.
+            record_restoration(&status.storage, start);
         }
         renew_origin(&path);
     })?;
-    Ok(true)
+    Ok(is_copy)
 }
 
 #[test]

@@ -53,6 +53,7 @@ impl Sampler {
             scrub_age_s: statistics.history.scrub_age_s.max(self.archive.get_scrub_age_s()),
             archived_heights: self.archive.list_archived_heights(),
             is_archive_down: self.archive.is_down(),
+            has_coded_archive: self.archive.has_coded_batches(),
             awaits_space: self.storage.awaits_space(),
         })]);
     }

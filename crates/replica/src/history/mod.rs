@@ -55,6 +55,7 @@ pub(crate) struct History {
     pub repair: Repair,
     pub reporter: Reporter,
     quota_limit: IntervalLimit,
+    pub archive_claim_limit: IntervalLimit,
     pub fetcher: PayloadFetcher<FetchPurpose>,
     poll_at: Micros,
 }

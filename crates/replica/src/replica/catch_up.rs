@@ -125,6 +125,9 @@ impl Replica {
                 }
                 self.snapshot_fetch.handle_certificate(context, &self.executor, author, response)
             }
+            FetchTag::ChainCheck(probe) => {
+                self.chain_check.handle_response(context, probe, response)
+            }
             FetchTag::Lease(height) => {
                 self.snapshot_fetch.handle_lease(context, author, height, response)
             }

@@ -72,6 +72,8 @@ impl Replica {
             Event::Connected(node) => {
                 let Some(peer) = find_peer(node) else { return };
                 self.context.peers.get_peer_mut(peer).is_progress_current = false;
+                self.context.peers.get_peer_mut(peer).archive_claim = Default::default();
+                self.chain_check.handle_connected(peer);
                 self.retain_statements(peer);
                 self.handle_connected(peer)
             }
@@ -236,6 +238,7 @@ impl Replica {
                 self.mempool.set_peer_paused(from, progress.declines_batches);
                 self.offer_changes(node, progress.key_change_count);
             }
+            PeerMessage::ArchivedHeights(runs) => self.record_archive_claim(from, &runs),
             PeerMessage::Probe(_) => context.peers.get_peer_mut(from).probed_at = now,
             // The handshake may need peers whose keys are new.
             PeerMessage::KeyChanges(changes) => self.handle_key_changes(from, &changes),
@@ -382,6 +385,12 @@ impl Replica {
                     context.send_to_peer(peer, PeerMessage::HeaderSignature(signature));
                 }
             }
+            TaskResult::HeaderCompared { probe, is_different } => {
+                self.chain_check.handle_comparison(context, probe, is_different)
+            }
+            TaskResult::ChainMarkedAsAbandoned => context.stop_replica(
+                "the members have abandoned this observer's blocks; start it with an empty data directory".into(),
+            ),
             TaskResult::CheckpointWritten => {}
             TaskResult::VotesWritten => self.witnessed_votes.finish_write(),
             TaskResult::ReferencesPrefetched(batches, extents) => {

@@ -1,14 +1,20 @@
 //! Connects the history to the replicated state, the lanes and the status.
 
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Height, HeightRange, ReplicaId, Replication, Threshold, get_data_shard_count};
+use wulan_types::{
+    Height, HeightRange, MILLISECOND, Micros, Recipients, ReplicaId, Replication, Threshold,
+    get_data_shard_count,
+};
 
-use crate::{HistoryStatus, MemberHealth, Replica, ReplicaState};
+use crate::{HistoryStatus, MemberHealth, PeerMessage, Replica, ReplicaState};
 
 /// The most gaps that a status lists.
 const MAX_LISTED_GAPS: usize = 16;
 /// On a full disk, a snapshot of this age shows that no later one can be committed.
 const MAX_SNAPSHOT_INTERVALS: u64 = 4;
+const MAX_CLAIMED_RUNS: usize = 256;
+const ARCHIVE_CLAIM_INTERVAL: Micros = 500 * MILLISECOND;
+const ARCHIVE_CLAIM_LIFETIME: Micros = 6 * ARCHIVE_CLAIM_INTERVAL;
 
 fn list_lowest_runs(heights: &RangeInclusiveSet<Height>) -> Vec<HeightRange> {
     heights.iter().take(MAX_LISTED_GAPS).cloned().map(Into::into).collect()
@@ -37,6 +43,30 @@ impl Replica {
                 self.mempool.submit_control(context.now, control);
             }
         }
+        self.send_archive_claim();
+    }
+
+    /// The ledger does not record who has a block that was pruned under a waiver.
+    fn send_archive_claim(&mut self) {
+        let (context, state) = (&mut self.context, &self.executor.state);
+        let heights = &context.environment.archived_heights;
+        if !state.get_rules().announces_archived_heights
+            || !self.history.archive_claim_limit.try_pass(context.now, ARCHIVE_CLAIM_INTERVAL)
+            || state.history.list_waived_heights(heights).is_empty()
+        {
+            return;
+        }
+        let runs = heights.iter().take(MAX_CLAIMED_RUNS).cloned().map(Into::into).collect();
+        let peers = context.keyring.get_peers().filter(|&id| {
+            state.get_member(id).advertised_rules_version >= state.configuration.rules_version
+        });
+        context.send_message(Recipients::Many(peers.collect()), PeerMessage::ArchivedHeights(runs));
+    }
+
+    pub(super) fn record_archive_claim(&mut self, peer: ReplicaId, runs: &[HeightRange]) {
+        let runs = runs.iter().take(MAX_CLAIMED_RUNS).map(HeightRange::get_heights);
+        let heights = runs.filter(|run| !run.is_empty()).collect();
+        self.context.peers.get_peer_mut(peer).archive_claim = (heights, self.context.now);
     }
 
     /// Returns the height below which the own disk may prune. Whoever fetches the own snapshot
@@ -94,16 +124,25 @@ impl Replica {
     /// pruned under a waiver. Only archives copy those. A member without such blocks keeps its margin.
     pub(super) fn count_other_archives(&self, member_health: &[MemberHealth]) -> Option<i64> {
         let (context, state) = (&self.context, &self.executor.state.history);
+        let waived_heights = state.list_waived_heights(&context.environment.archived_heights);
+        let has_waived_heights = |id| {
+            let (heights, claimed_at) = &context.peers.get_peer(id).archive_claim;
+            !self.executor.state.get_rules().announces_archived_heights
+                || (context.now < claimed_at + ARCHIVE_CLAIM_LIFETIME
+                    && waived_heights.iter().all(|run| heights.gaps(run).next().is_none()))
+        };
         let is_copy = |&id: &ReplicaId| {
             state.has_archive(id)
+                && has_waived_heights(id)
                 && member_health.get(usize::from(id)) == Some(&MemberHealth::Healthy)
         };
-        // The state does not record the mode of pruned blocks, and an archive has one shard of a coded one.
+        // An archive has one shard of a coded batch, and one of release 0.5.0 does not report those.
         let is_always_full = context.genesis.parameters.policy.has_full_replication()
-            && self.executor.state.configuration.replication == Replication::Full;
+            && self.executor.state.configuration.replication == Replication::Full
+            && !context.environment.has_coded_archive;
         let shard_count = get_data_shard_count(context.get_committee().get_size());
         let required_count = if is_always_full { 1 } else { shard_count };
-        (state.has_waived_height(&context.environment.archived_heights)).then(|| {
+        (!waived_heights.is_empty()).then(|| {
             let archive_count = 1 + context.keyring.get_peers().filter(is_copy).count();
             archive_count.saturating_sub(required_count) as i64
         })

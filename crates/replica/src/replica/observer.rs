@@ -42,10 +42,13 @@ impl Replica {
 
     /// Does for an observer what `advance_parts` does for a member.
     pub(super) fn follow_members(&mut self) {
+        self.chain_check.advance_check(&mut self.context, self.certifier.certified_height);
         let has_backlog = self.advance_pipeline();
         self.set_backlog(has_backlog);
         self.update_lag();
-        self.catch_up();
+        if !self.chain_check.is_unconfirmed {
+            self.catch_up();
+        }
         self.advance_history();
         self.serve_feeds();
     }
@@ -94,7 +97,10 @@ impl Replica {
             Some(Problem::Unconnected)
         } else if context.environment.is_disk_full {
             Some(Problem::DiskFull)
-        } else if self.is_behind || context.is_cluster_above(height + MAX_LAG_BLOCKS) {
+        } else if self.is_behind
+            || self.chain_check.is_unconfirmed
+            || context.is_cluster_above(height + MAX_LAG_BLOCKS)
+        {
             Some(Problem::CatchingUp)
         } else {
             None

@@ -1,6 +1,7 @@
 //! State transfer: serving and fetching certified blocks, their payloads, and snapshots.
 
 mod block;
+mod chain_check;
 mod chunks;
 mod download;
 #[cfg(test)]
@@ -23,6 +24,7 @@ mod tags;
 
 pub(crate) use block::DownloadedBlock;
 pub(crate) use block::{FillResult, store_blocks};
+pub(crate) use chain_check::{ChainCheck, HeaderProbe};
 pub(crate) use download::Downloader;
 pub(crate) use header_chain::HeaderChain;
 pub(crate) use history::HistoryFill;

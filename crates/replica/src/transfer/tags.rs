@@ -8,6 +8,7 @@ pub(crate) enum FetchTag {
     Blocks(Purpose, BlockTag),
     SnapshotCertificate,
     Lease(Height),
+    ChainCheck(super::HeaderProbe),
     Piece(Piece),
     /// A fetch and its items.
     Payloads(u64, Vec<usize>),
@@ -23,12 +24,12 @@ pub(crate) enum FetchKind {
 }
 
 impl FetchTag {
-    /// A lease goes to all peers and overtakes other responses, so it says nothing about a source.
+    /// Leases and chain checks go to all peers and overtake other responses, so they rate no source.
     pub(crate) fn get_kind(&self) -> Option<FetchKind> {
         match self {
             Self::Blocks(purpose, _) => Some(FetchKind::Blocks(*purpose)),
             Self::SnapshotCertificate => Some(FetchKind::SnapshotCertificate),
-            Self::Lease(_) => None,
+            Self::Lease(_) | Self::ChainCheck(_) => None,
             Self::Piece(_) => Some(FetchKind::Chunks),
             Self::Payloads(..) => Some(FetchKind::Payloads),
         }

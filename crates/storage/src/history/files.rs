@@ -160,6 +160,16 @@ pub(super) fn list_file_pairs(layout: &Layout, is_recovering: bool) -> io::Resul
     }
     if is_recovering {
         allow_missing(layout.file_system.sync_directory(&segments_directory))?;
+    } else {
+        // A pair that is being committed has lost no file, and its blocks are still in their sources.
+        let staged = paths.iter().filter(|own| own.extension() == Some(STAGED_EXTENSION.as_ref()));
+        for staged_path in Vec::from_iter(staged.cloned()) {
+            let [blocks_path, share_path] =
+                SegmentFile::REQUIRED.map(|file| staged_path.with_extension(file.get_extension()));
+            if !paths.contains(&blocks_path) {
+                paths.retain(|path| *path != share_path);
+            }
+        }
     }
     Ok(paths.iter().filter_map(|path| FilePair::parse_path(layout, path)).collect())
 }

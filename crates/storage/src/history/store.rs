@@ -30,4 +30,7 @@ pub trait HistoryStore: HistoryReader {
     /// Keeps verified requests of block `height` for [`HistoryReader::read_single_requests`]. A
     /// crash or a full disk may lose them.
     fn cache_requests(&self, height: Height, requests: &[Request]);
+
+    /// Durably records that the members have another chain. No start or command then reads the blocks.
+    fn mark_chain_as_abandoned(&self) -> io::Result<()>;
 }

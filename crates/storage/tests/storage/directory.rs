@@ -34,6 +34,23 @@ fn sees_every_synced_block_of_a_running_replica_and_follows_it_into_its_segment(
     assert_eq!(second.read_block(50), Err(ReadError::Pruned { watermark: 51 }));
 }
 
+/// B2602. The archive took such a segment for a lost one.
+#[test]
+fn segment_is_not_listed_between_the_renames_of_its_files() {
+    let (directory, chain) = (tempdir().unwrap(), Chain::new(0));
+    let mut harness = Harness::open(directory.path(), &create_config(8192));
+    harness.append_with_snapshots(&chain, 1..=150);
+    drop(harness);
+    let list_segments =
+        || HistoryDirectory::open_segments(directory.path()).unwrap().list_segments();
+    let segments = list_segments();
+    let path = find_files(&directory.path().join("segments"), "blocks").into_iter().max().unwrap();
+    fs::rename(&path, path.with_extension("staged")).unwrap();
+    assert_eq!(list_segments(), segments[..segments.len() - 1]);
+    fs::remove_file(path.with_extension("staged")).unwrap();
+    assert_eq!(list_segments(), segments);
+}
+
 #[test]
 fn concurrent_readers_report_no_damage_after_their_blocks_have_moved() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(0));

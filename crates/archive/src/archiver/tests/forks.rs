@@ -258,10 +258,24 @@ fn stopped_archive_supplies_no_block_between_a_restored_copy_and_its_start() {
         [(4, last_time + 1, 3), (4, last_time, 6), (6, last_time + 1, 6)]
     {
         let archive = create_stopped_archive(&chains, 9);
-        archive.member.history.lock().restorations = vec![Restoration { height, unix_time }];
+        archive.member.history.lock().restorations =
+            vec![Restoration { height, ledger_height: height, unix_time }];
         assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
         let reader = archive.start_process();
         assert!(ALL_HEIGHTS.filter(|&own| reader.read_block(own).is_ok()).eq(1..=last_height));
+    }
+}
+
+/// B3202. The copy ends at block 1, and the ledger had 4 or 6 blocks at its start.
+#[test]
+fn stopped_archive_is_disputed_only_if_it_has_an_old_block_that_the_ledger_lacked() {
+    let chains = create_chains(5);
+    let unix_time = chains[0].get_header(6).ledger_time + 1;
+    for (ledger_height, last_height) in [(4, 0), (6, 6)] {
+        let archive = create_stopped_archive(&chains, 9);
+        archive.member.history.lock().restorations =
+            vec![Restoration { height: 1, ledger_height, unix_time }];
+        assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
     }
 }
 
@@ -270,7 +284,7 @@ fn blocks_above_a_restored_copy_are_valid_again_once_a_peer_links_them_to_the_le
     let [real, _] = &create_chains(5);
     let archive = create_stopped_archive(&[real.clone(), real.clone()], 9);
     archive.member.history.lock().restorations =
-        vec![Restoration { height: 1, unix_time: u64::MAX }];
+        vec![Restoration { height: 1, ledger_height: 1, unix_time: u64::MAX }];
     archive.archiver.compare_with_ledger(&archive.member.open_history().unwrap());
     assert!(archive.archiver.confirm_chain(&(4..=6)).is_err());
     let peers = [1, 2].map(|id| real.create_full_archive(id));
@@ -280,7 +294,7 @@ fn blocks_above_a_restored_copy_are_valid_again_once_a_peer_links_them_to_the_le
     assert!(archive.list_offline_heights(real).into_iter().eq(ALL_HEIGHTS));
 }
 
-/// B1050, after the rollback of a volume, which records no restoration. No peak of block 9 ends in the archive, which so equals a correct one below a gap.
+/// B1050, at a member that returns only after the new chain has passed its archive's end. No peak of block 9 ends in the archive, which so equals a correct one below a gap.
 #[test]
 #[should_panic(expected = "an abandoned block is served")]
 fn stopped_archive_supplies_no_abandoned_block_below_a_gap() {

@@ -181,9 +181,8 @@ fn deleted_segment_below_the_start_height_is_not_reported() {
     assert_eq!((status.count_incomplete_heights(), status.archived_heights), (0, vec![4..=9]));
 }
 
-#[test]
-fn partial_batch_is_attested_only_in_its_full_form() {
-    let mut chain = Chain::new(7);
+/// Appends a block with a `partial` batch, which the members 0 to 4 of 7 hold.
+fn append_partial_batch(chain: &mut Chain) -> Arc<Batch> {
     let (keyring, holders) = (chain.cluster.create_keyring(PAYER), Some((0..5).collect()));
     let (signer, committee) =
         (chain.cluster.create_signer("terminal", PAYER, 0), &chain.cluster.committee);
@@ -199,6 +198,24 @@ fn partial_batch_is_attested_only_in_its_full_form() {
         holders,
     ));
     chain.append_block((0..7).map(|member| batch.create_share(member).unwrap()).collect());
+    batch
+}
+
+/// A quorum may exclude that block, and the others must then be attested.
+#[test]
+fn partial_batch_without_payloads_leaves_the_rest_of_its_segment_archived() {
+    let mut chain = Chain::new(7);
+    let batch = append_partial_batch(&mut chain);
+    chain.append_block(vec![batch; 7]);
+    let status = chain.create_full_archive(6).get_status();
+    assert_eq!(status.archived_heights, [ALL_HEIGHTS, 11..=11]);
+    assert_eq!(status.heights_without_share, [10..=10]);
+}
+
+#[test]
+fn partial_batch_is_attested_only_in_its_full_form() {
+    let mut chain = Chain::new(7);
+    let batch = append_partial_batch(&mut chain);
     let holder = chain.create_full_archive(2);
     for is_pruned in [false, true] {
         let mut archive = chain.create_empty_archive(6);

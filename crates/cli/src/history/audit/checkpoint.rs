@@ -6,6 +6,7 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
+use wulan_storage::history::HistoryReader;
 use wulan_types::{CertifiedChange, Height};
 
 use super::decisions::ReplayState;
@@ -60,6 +61,20 @@ impl Checkpoint {
     pub fn check_history(&self, history: &StoredHistory) -> Result<()> {
         let actual = describe_history(history);
         ensure!(self.history == actual, "--state is that of {}, not of {actual}", self.history);
+        let header = &self.replay.last_header;
+        let block = history.directory.read_block_only(header.height).ok();
+        ensure!(
+            block.is_none_or(|own| own.header == *header),
+            "--state has verified another block {} than the history has; if the consortium has continued from old copies, delete that file",
+            header.height
+        );
         Ok(())
+    }
+
+    /// Returns whether the data directory ends below a block that was verified in it.
+    pub fn is_ahead_of(&self, history: &StoredHistory) -> bool {
+        let last_run = self.verified_heights.retained.last();
+        self.history == describe_history(history)
+            && last_run.is_some_and(|run| *run.end() > history.get_stored_height())
     }
 }

@@ -89,6 +89,11 @@ pub fn run_audit(arguments: AuditArguments, printer: Printer) -> Result<Exit> {
             }
             (result, _) => result?,
         };
+        if checkpoint.take_if(|own| own.is_ahead_of(&history)).is_some() {
+            printer.print_note(
+                "The data directory has lost verified blocks, so the audit starts again.",
+            );
+        }
         let (mut audit, mut reported_at) = (Audit::new(&history), Instant::now());
         checkpoint.clone().map(|checkpoint| audit.resume_from(checkpoint)).transpose()?;
         let result = audit.check_history(|latest| {

@@ -58,7 +58,15 @@ impl HistoryReader for FallbackReader {
     fn find_next_block(&self, height: Height) -> Result<Option<(Height, Micros)>, ReadError> {
         match self.primary.find_next_block(height)? {
             Some(found) if found.0 == height => Ok(Some(found)),
-            found => Ok(found.into_iter().chain(self.fallback.find_next_block(height)?).min()),
+            found => match self.fallback.find_next_block(height) {
+                // The archive may be uploading a segment that is newer than `primary`.
+                Err(ReadError::Damaged { .. } | ReadError::Missing { .. })
+                    if height > *self.get_heights().end() =>
+                {
+                    Ok(found)
+                }
+                result => Ok(found.into_iter().chain(result?).min()),
+            },
         }
     }
 

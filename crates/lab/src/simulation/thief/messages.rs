@@ -49,6 +49,8 @@ impl Kind {
                 PeerMessageKind::TransferResponse => {
                     TransferResponseKind::iter().map(Self::Response).collect()
                 }
+                // Only a status depends on it.
+                PeerMessageKind::ArchivedHeights => Vec::new(),
                 _ => vec![Self::Peer(kind)],
             }
         })
@@ -171,6 +173,7 @@ impl Forger<'_> {
                 }
             }),
             Variant::StartMarkerRequest => PeerMessage::StartMarkerRequest { nonce },
+            Variant::ArchivedHeights => PeerMessage::ArchivedHeights(vec![(1..=height).into()]),
             Variant::Resume => PeerMessage::Resume,
             Variant::Rejoin => {
                 let incarnation = self.get_claimed_incarnation();

@@ -148,15 +148,18 @@ impl HistoryState {
         self.members.get(usize::from(member)).is_some_and(|own| own.has_archive)
     }
 
-    /// Returns whether one of `heights` was pruned without the attestation of a quorum.
-    pub fn has_waived_height(&self, heights: &[RangeInclusive<Height>]) -> bool {
+    /// Returns those of `heights` that were pruned without the attestation of a quorum.
+    pub fn list_waived_heights(
+        &self,
+        heights: &[RangeInclusive<Height>],
+    ) -> RangeInclusiveSet<Height> {
         let mut waived =
             RangeInclusiveSet::from_iter(heights.iter().filter(|run| !run.is_empty()).cloned());
         waived.remove(self.watermark..=Height::MAX);
         for range in self.archived_ranges.iter().chain(&self.excluded_ranges) {
             waived.remove(range.get_heights());
         }
-        !waived.is_empty()
+        waived
     }
 
     /// Returns the pruned heights that the archive of `member` has to store.
