@@ -371,4 +371,4 @@ A model that had changed none of them read every changed test, and found six wea
 | `test_a_message_outlasts_a_move_…` (B1044) | It gained waits, which hid a remaining case. | The former sequence is an expected failure again, and the README lists it. |
 | `test_oldest_block_of_a_restored_member_…` | It dropped the restored member's margin. | It asserts all four. |
 | `test_the_normal_spelling_of_an_id_…` (B1034) | It lost the transfer without a remittance. | It has both kinds. |
-| `test_cluster_continues_from_old_copies_…` | It waits for equal heights before the copies. | **Still weaker.** A copy that lacks a block must be restored again, as the manual says, and no test does that. |
+| `test_cluster_continues_from_old_copies_…` | It waits for equal heights before the copies. | The wait is gone. As the manual says, a copy is restored again only if its replica has gained a block, and a second case always has such a copy. |

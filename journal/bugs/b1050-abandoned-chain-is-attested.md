@@ -15,9 +15,9 @@ An archive that was stopped until pruning had passed its end shares no height wi
 **Without a peak.** If no peak ends among the abandoned blocks, the archive looked like a correct one that was only stopped. A replica now [detects a copy of its files](k5-old-disk-votes.md#a-copy-of-the-files), and records the copy's height and the time of that start.
 If the archive ends above that height and before that time, and the data directory lacks its last block, its blocks above the copy are disputed, also for the offline commands. The rule has no state in the inventory, so neither its loss nor release 0.5.0 can drop it.
 
-A copy whose loss a peer has proven [records nothing](b3000-b3001-restored-copies.md), since the chain has gone on.
+A restored volume, or a copy whose loss a peer has proven, records [the first new block](b3200-b3202-late-regressions.md) instead, which disputes an archive that ends above it.
 
-**What remains.** A restored volume leaves no such record. The ledger's state names the last height of each day, and a block the last row of each bank. Either shows the difference only if a close, or an idle bank's last row, falls among the abandoned blocks, so neither was built.
+**What remains.** Such a member has no evidence if the first new block that it stores is above its archive's end. The ledger's state names the last height of each day, and a block the last row of each bank. Either shows the difference only if a close, or an idle bank's last row, falls among the abandoned blocks, so neither was built.
 Without such evidence no fix is possible: the archive and the data directory could be those of a correct archive that was only stopped. The archive then serves those blocks until a peer
 supplies the next segment, which its first repair asks for. Withholding them would hide the blocks below every real gap, and those of every stopped archive from `find-payment`.
 

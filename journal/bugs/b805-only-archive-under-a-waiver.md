@@ -9,6 +9,9 @@
 **Fix.** If a member's archive has a block that was pruned without that quorum, its own margin is at most the count of other healthy members that have attested. Their archives fetch every block that a peer has.
 The other members' margins stay, since otherwise one member could lower them for good by running an archive.
 
-**Cost and limits.** That member shows a margin of 0 until a second one runs an archive. The ledger does not record who has a waived block, so an archive that has attested and is still fetching it counts too early.
+**An archive that was still fetching** counted too early, since the ledger does not record who has a waived block. Under rules version 6, a member with such blocks now tells its peers twice a second which heights its archive has.
+A peer counts only while its latest claim covers all waived heights of the own archive. Release 0.5.0 cannot decode that message, so rules version 5 keeps the old count.
 
-**Test.** `test_only_archive_of_waived_blocks_has_no_margin`. `test_archive_that_is_still_fetching_waived_blocks_adds_no_margin` is expected to fail.
+**Cost and limits.** That member shows a margin of 0 until a second archive has its blocks. The claims are not verified: a member that lies is one of the f faults.
+
+**Tests.** `test_only_archive_of_waived_blocks_has_no_margin`, and `test_archive_that_is_still_fetching_waived_blocks_adds_no_margin`, which fails without the claims. Its case of rules version 5 is expected to fail.
