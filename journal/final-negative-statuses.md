@@ -54,6 +54,7 @@
 
 The command line, Python and the gateway take these from the client. Two models that had not written either table have checked both against the code, one after the other, and the tables include their corrections.
 The second searched the sources of 50d3bd65 for every negative status. It reproduced two places, now fixed, that lacked evidence: B4200, and a malformed copy of a return without `RtrId`, which was not looked up under its claim ([B4202](bugs/b4202-malformed-copy-of-a-return.md)).
+It missed that an enquiry by `TxId` can get an earlier day's rejection from lagging replicas, which a tester then showed (B4750).
 It only read the other cases above, and did not read the replicas' proofs of absence, `find_statement_doubt` or the feed's pruned remittances again.
 
 | Place | Answer | Evidence |
