@@ -128,6 +128,37 @@ async fn a_replica_that_omits_or_invents_rows_causes_a_failover() {
 }
 
 #[tokio::test]
+async fn a_page_that_ends_inside_an_old_block_is_not_complete_with_a_current_anchor() {
+    let current_chain = Arc::new(OnceLock::new());
+    let fixture = Fixture::start(move |chain, id, kind| {
+        let chain = current_chain.get_or_init(|| {
+            let mut current = TestChain::new(chain.cluster.clone(), 0);
+            for block in (1..=BLOCK_COUNT).map(|height| chain.get_block(height)) {
+                current.append_block(block.header.ledger_time, block.entries.clone());
+            }
+            let time = SystemTime::UNIX_EPOCH.elapsed().unwrap().as_micros() as Micros;
+            current.append_block(time, Vec::new());
+            current
+        });
+        let reply = reply_at(chain, BLOCK_COUNT + 1, kind);
+        match *kind {
+            QueryKind::ProvenFeed(query) if id == 0 && query.get_start().height == 1 => {
+                let query = FeedQuery { row_limit: 2 * BLOCK_COUNT as u32 - 1, ..query };
+                let FeedPage { blocks, trailing, .. } = chain.create_feed_page(query);
+                alter_reply(reply, |page| {
+                    (page.blocks, page.trailing) = (blocks.clone(), trailing.clone());
+                    assert!(page.is_complete && !page.trailing.is_empty());
+                })
+            }
+            _ => reply,
+        }
+    });
+    let fixture = fixture.await;
+    let page = fixture.create_client().read_page(FEED, create_position(0), 1_000).await.unwrap();
+    assert_eq!((page.rows.len() as Height, page.is_complete), (2 * BLOCK_COUNT, true));
+}
+
+#[tokio::test]
 async fn the_only_archive_cannot_omit_rows() {
     let checks = OMISSIONS.map(async |alter_page| {
         let fixture = Fixture::start(move |chain, id, kind| match id {

@@ -170,8 +170,9 @@ impl<'a> PageRead<'a> {
 
     /// Returns whether `answer` has advanced the page.
     fn append_answer(&mut self, replica: ReplicaId, mut answer: FeedPage) -> bool {
-        let (previous_end, end, claims_completion) =
-            (self.output.page.next, answer.get_end(), answer.is_complete);
+        let (previous_end, end) = (self.output.page.next, answer.get_end());
+        // A page with trailing rows ends inside a block of any age, whatever its anchor is.
+        let claims_completion = answer.is_complete && end.height > answer.anchor.get_height();
         for block in answer.blocks.iter_mut().filter(|_| !self.with_events) {
             block.rows.retain(|row| row.entry.get_movement().is_some());
         }
