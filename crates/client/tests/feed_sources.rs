@@ -98,6 +98,37 @@ async fn one_other_archive_supplies_receipts_if_the_home_replica_sends_one_per_a
 }
 
 /// The home replica sends one receipt per answer.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn other_replicas_supply_resolutions_if_the_home_replica_sends_one_per_answer() {
+    const RESERVATION_COUNT: Height = 100;
+    let home_count = Arc::new(AtomicU32::new(0));
+    let shared_count = home_count.clone();
+    let keys = servers::start_servers(move |keyring, kind| {
+        let QueryKind::Resolutions { mut reservations, .. } = kind else { panic!("{kind:?}") };
+        if keyring.own_id == 0 {
+            shared_count.fetch_add(1, Ordering::Relaxed);
+            reservations.truncate(1);
+            std::thread::sleep(Duration::from_millis(100));
+        }
+        let resolve = |reservation: EntryPosition| {
+            let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+            let transfer = ReferencedTransfer::new(from, to, 9, "RENT".parse().unwrap(), b"");
+            let resolution =
+                ResolvedReservation { reservation, reason: None, transfer: transfer.into() };
+            let mut row = servers::create_provable_row(&keyring.committee, reservation.height + 1);
+            row.entry.operation = Operation::Resolution(resolution.into());
+            let Receipt { certificate, proof, .. } = certify_row(keyring, row);
+            BlockResolutions { certificate, proofs: vec![proof] }
+        };
+        QueryAnswer::Resolutions(reservations.into_iter().map(resolve).collect())
+    });
+    let client = create_client(&keys.await, TIMEOUT);
+    let waits =
+        (1..=RESERVATION_COUNT).map(|height| client.wait_for_resolution(create_position(height)));
+    futures_util::future::try_join_all(waits).await.unwrap();
+    assert!(home_count.load(Ordering::Relaxed) < RESERVATION_COUNT as u32);
+}
+
 async fn check_slow_home_replica(
     silent_replicas: &'static [ReplicaId],
     pruned_replicas: &'static [ReplicaId],

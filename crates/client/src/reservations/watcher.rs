@@ -1,15 +1,16 @@
 //! Waits for resolutions with few queries: the reservations of one moment share one.
 //!
-//! Receipts are verified, so a faulty replica can only stay silent. Each round without progress
-//! therefore also asks one further replica.
+//! Receipts are verified, so a faulty replica can only withhold them. Each round without progress
+//! therefore also asks one further replica, and so does a watch whose progress is slow.
 
 use std::time::Duration;
 
-use futures_util::StreamExt;
-use futures_util::stream::FuturesUnordered;
+use futures_util::future::BoxFuture;
+use futures_util::stream::{FuturesUnordered, select};
+use futures_util::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use wulan_types::{EntryPosition, MAX_PAGE_ROWS, QueryKind, Receipt, ReplicaId};
+use wulan_types::{EntryPosition, MAX_PAGE_ROWS, QueryAnswer, QueryKind, Receipt, ReplicaId};
 
 use super::list_resolutions;
 use super::watch_queue::{Waiter, Waiters, WatchError};
@@ -26,6 +27,11 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// For how long another replica is asked first, once it has answered before the home replica.
 const SOURCE_DURATION: Duration = Duration::from_secs(5);
+/// How often a watch that makes progress also asks the next replica in turn.
+const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+
+type PendingQueries<'a> =
+    FuturesUnordered<BoxFuture<'a, (ReplicaId, Result<QueryAnswer, ClientError>)>>;
 
 /// What the replicas of one round have said.
 #[derive(Default)]
@@ -64,13 +70,21 @@ impl Client {
 
     async fn run_watch(self, mut waiters: Waiters) {
         let (mut idle_round_count, mut answered_at) = (0, Instant::now());
+        let (mut compared_replica, mut compared_at) = (self.0.home_replica, Instant::now());
+        // They outlast their rounds, since a faulty replica can end each one with a single receipt.
+        let mut comparisons = PendingQueries::new();
         loop {
             waiters.retain(|_, senders| !senders.iter().all(Waiter::is_closed));
             if waiters.is_empty() || answered_at.elapsed() > OUTAGE_TIMEOUT {
                 return;
             }
             let started_at = Instant::now();
-            let round = self.run_round(&mut waiters, idle_round_count).await;
+            if idle_round_count == 0 && compared_at.elapsed() >= COMPARISON_INTERVAL {
+                (compared_replica, compared_at) =
+                    (self.find_later_replica(compared_replica, 1), started_at);
+                comparisons.push(self.ask_for_resolutions(compared_replica, &waiters));
+            }
+            let round = self.run_round(&mut waiters, idle_round_count, &mut comparisons).await;
             if round.has_answer {
                 answered_at = Instant::now();
             }
@@ -86,28 +100,43 @@ impl Client {
         }
     }
 
-    async fn run_round(&self, waiters: &mut Waiters, idle_round_count: usize) -> Round {
-        let source = self.0.state.lock().watch_queue.source;
-        let source = source.filter(|(_, chosen_at)| chosen_at.elapsed() < SOURCE_DURATION);
-        let first = source.map_or(self.0.home_replica, |(replica, _)| replica);
-        let replica_count = self.0.cluster.get_committee().get_size();
-        let second = ((usize::from(first) + idle_round_count) % replica_count) as ReplicaId;
+    fn find_later_replica(&self, replica: ReplicaId, offset: usize) -> ReplicaId {
+        ((usize::from(replica) + offset) % self.0.cluster.get_committee().get_size()) as ReplicaId
+    }
+
+    fn ask_for_resolutions(
+        &self,
+        replica: ReplicaId,
+        waiters: &Waiters,
+    ) -> BoxFuture<'_, (ReplicaId, Result<QueryAnswer, ClientError>)> {
         let query = QueryKind::Resolutions {
             reservations: waiters.keys().copied().collect(),
             max_wait_ms: MAX_WAIT.as_millis() as u16,
         };
-        let ask_replica = async |replica| {
-            let result = self.send_query_to(query.clone(), Some(replica));
-            (replica, timeout(MAX_WAIT + STRAGGLER_TIMEOUT, result).await)
-        };
-        let mut results = FuturesUnordered::from_iter([ask_replica(first)]);
-        results.extend((second != first).then(|| ask_replica(second)));
+        timeout(MAX_WAIT + STRAGGLER_TIMEOUT, self.send_query_to(query, Some(replica)))
+            .map(move |result| (replica, result.unwrap_or(Err(ClientError::Timeout))))
+            .boxed()
+    }
+
+    async fn run_round<'a>(
+        &'a self,
+        waiters: &mut Waiters,
+        idle_round_count: usize,
+        comparisons: &mut PendingQueries<'a>,
+    ) -> Round {
+        let source = self.0.state.lock().watch_queue.source;
+        let source = source.filter(|(_, chosen_at)| chosen_at.elapsed() < SOURCE_DURATION);
+        let first = source.map_or(self.0.home_replica, |(replica, _)| replica);
+        let second = self.find_later_replica(first, idle_round_count);
+        let mut results = PendingQueries::from_iter([self.ask_for_resolutions(first, waiters)]);
+        results.extend((second != first).then(|| self.ask_for_resolutions(second, waiters)));
         let mut round = Round::default();
         while !round.has_progress
-            && let Some((replica, result)) = results.next().await
+            && !results.is_empty()
+            && let Some((replica, result)) = select(&mut *comparisons, &mut results).next().await
         {
             match result {
-                Ok(Ok(answer)) => {
+                Ok(answer) => {
                     round.has_answer = true;
                     let receipts = Vec::from_iter(list_resolutions(answer));
                     let confirmed = self.filter_confirmed_receipts(receipts).await;
@@ -128,7 +157,7 @@ impl Client {
                         self.0.state.lock().watch_queue.source = Some((replica, Instant::now()));
                     }
                 }
-                Ok(Err(ClientError::Refused(reason))) => {
+                Err(ClientError::Refused(reason)) => {
                     round.has_final_refusal |= !reason.is_transient()
                 }
                 _ => {}
