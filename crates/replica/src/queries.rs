@@ -379,7 +379,7 @@ impl ReadKind {
             }
             Self::BlockProof { height, ref latest } => {
                 let proof =
-                    feed::read_block_proof(history, &keyring.committee, height, (**latest).clone());
+                    feed::find_block_proof(history, &keyring.committee, height, (**latest).clone());
                 QueryAnswer::BlockProof(proof.map_err(get_refusal)?.ok_or(Refusal::TooOld)?.into())
             }
             Self::NetPositions(read) => {

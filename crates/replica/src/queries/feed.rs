@@ -34,7 +34,7 @@ pub(crate) struct FeedRead {
 }
 
 /// Returns `None` if `latest` does not cover `height`.
-pub(super) fn read_block_proof(
+fn read_block_proof(
     history: &dyn HistoryReader,
     committee: &Committee,
     height: Height,
@@ -42,6 +42,42 @@ pub(super) fn read_block_proof(
 ) -> Result<Option<BlockProof>, ReadError> {
     let read_block = |height| Ok(history.read_block(height)?.0);
     BlockProof::create(&committee.cluster_id, height, latest, read_block)
+}
+
+/// Like [`read_block_proof`]. If the path needs a block of a gap, it instead leads to the block below
+/// that gap, unless retired keys could have forged that one.
+pub(super) fn find_block_proof(
+    history: &dyn HistoryReader,
+    committee: &Committee,
+    height: Height,
+    mut anchor: CertifiedSummary,
+) -> Result<Option<BlockProof>, ReadError> {
+    let is_gap =
+        |error: &ReadError| matches!(error, ReadError::Missing { .. } | ReadError::Pruned { .. });
+    loop {
+        let mut gap_height = height;
+        let result = BlockProof::create(&committee.cluster_id, height, anchor, |height| {
+            gap_height = height;
+            Ok(history.read_block(height)?.0)
+        });
+        if gap_height == height || !result.as_ref().is_err_and(is_gap) {
+            return result;
+        }
+        let mut stored_height = height;
+        while stored_height + 1 < gap_height {
+            let middle_height = stored_height.midpoint(gap_height);
+            match history.read_block_only(middle_height) {
+                Ok(_) => stored_height = middle_height,
+                Err(error) if is_gap(&error) => gap_height = middle_height,
+                Err(error) => return Err(error),
+            }
+        }
+        let (block, certificate) = history.read_block(stored_height)?;
+        match CertifiedSummary::new(&block, certificate) {
+            Some(summary) if summary.certificate.is_unforgeable(committee) => anchor = summary,
+            _ => return result,
+        }
+    }
 }
 
 fn lacks_bank(block: &Block, bank: BankId) -> bool {

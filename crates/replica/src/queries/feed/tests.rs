@@ -26,6 +26,27 @@ impl TestHistory {
         Self { chain, missing_height }
     }
 
+    /// Returns the committee after block `height` has replaced all keys.
+    fn replace_keys(&self, height: Height) -> Committee {
+        let TestCluster { genesis, committee } = &self.chain.cluster;
+        let members = (0..).zip(genesis.list_identities()).map(|(bank, identity)| {
+            let identity = Identity { signing_key: PublicKey([bank as u8; 32]), ..identity };
+            MemberChange::Update { bank: BankId(bank), identity, lane_position: 0 }
+        });
+        let change = KeyChange { number: 1, closed_day_count: 0, members: members.collect() };
+        committee.create_successor(&self.chain.get_block(height).header, &change)
+    }
+
+    /// Returns the anchor's height of a verified proof.
+    fn prove_block(&self, committee: &Committee, height: Height) -> Result<Height, ReadError> {
+        let latest = self.chain.certify_summary(LATEST_HEIGHT);
+        let proof = find_block_proof(self, committee, height, latest)?.unwrap();
+        let header = &self.chain.get_block(height).header;
+        assert_eq!(proof.header_digest, header.compute_digest(&committee.cluster_id));
+        assert!(proof.verify_path(&committee.cluster_id));
+        Ok(proof.anchor.get_height())
+    }
+
     /// Returns a verified page.
     fn read_feed(&self, committee: &Committee, height: Height) -> Result<FeedPage, ReadError> {
         let start = EntryPosition { height, index: 0 };
@@ -120,14 +141,8 @@ fn a_page_ends_before_a_gap_and_one_that_starts_in_it_fails() {
 #[test]
 fn a_page_that_retired_keys_signed_is_proved_from_the_latest_header() {
     let history = TestHistory::new(0);
-    let TestCluster { genesis, committee } = &history.chain.cluster;
-    let members = (0..).zip(genesis.list_identities()).map(|(bank, identity)| {
-        let identity = Identity { signing_key: PublicKey([bank as u8; 32]), ..identity };
-        MemberChange::Update { bank: BankId(bank), identity, lane_position: 0 }
-    });
-    let change = KeyChange { number: 1, closed_day_count: 0, members: members.collect() };
-    let successor =
-        committee.create_successor(&history.chain.get_block(LATEST_HEIGHT).header, &change);
+    let (committee, successor) =
+        (&history.chain.cluster.committee, history.replace_keys(LATEST_HEIGHT));
     let page = history.read_feed(committee, 1).unwrap();
     assert!(page.anchor_proof.is_none() && !page.get_certificate().is_unforgeable(&successor));
     let mut page = history.read_feed(&successor, 1).unwrap();
@@ -139,4 +154,25 @@ fn a_page_that_retired_keys_signed_is_proved_from_the_latest_header() {
     let query = FeedQuery::new(BANK, start);
     page = FeedPage { anchor_proof: page.anchor_proof, ..forged.create_feed_page(query) };
     assert!(!page.verify_rows(&committee.cluster_id, &query));
+}
+
+/// The path of each earlier block needs block 511, and none needs block 300.
+#[test]
+fn a_block_is_proved_across_a_gap_or_from_an_unforgeable_block_below_it() {
+    let history = TestHistory::new(300);
+    let successor = history.replace_keys(LATEST_HEIGHT);
+    for height in [1, 255, 299, 301] {
+        assert_eq!(history.prove_block(&successor, height), Ok(LATEST_HEIGHT));
+    }
+    assert_eq!(history.prove_block(&successor, 300), Err(ReadError::Missing { height: 300 }));
+
+    let history = TestHistory { missing_height: 511, ..history };
+    for height in [1, 255, 509] {
+        assert_eq!(history.prove_block(&history.chain.cluster.committee, height), Ok(510));
+        assert_eq!(history.prove_block(&history.replace_keys(510), height), Ok(510));
+        assert_eq!(
+            history.prove_block(&successor, height),
+            Err(ReadError::Missing { height: 511 })
+        );
+    }
 }
