@@ -121,6 +121,9 @@ impl<'a> Simulation<'a> {
             WorldEvent::Terminal { terminal, event } => {
                 self.terminals.handle_terminal_event(&mut self.world, terminal, event)?
             }
+            WorldEvent::Lookup { created_at } => {
+                self.terminals.submit_lookup(&mut self.world, 0, created_at)?
+            }
             WorldEvent::StartPhase(index) => start_phase(&mut self.world, index),
             WorldEvent::StartDisruption(index) => {
                 self.disruptions.start_disruption(&mut self.world, index)

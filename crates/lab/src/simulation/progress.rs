@@ -269,8 +269,11 @@ fn start_probing(
     let lookups: Vec<_> = (0..records.len())
         .filter(|&index| index == 0 || !records[index].answer.is_executed())
         .take(MAX_LOOKUP_COUNT)
+        .map(|index| (records[index].terminal, records[index].created_at))
         .collect();
-    lookups.into_iter().try_for_each(|index| terminals.submit_lookup(world, index))?;
+    lookups
+        .into_iter()
+        .try_for_each(|(index, time)| terminals.submit_lookup(world, index, time))?;
     statuses.iter().try_for_each(|status| terminals.submit_probe(world, status.node_id))
 }
 

@@ -88,6 +88,10 @@ pub(super) enum WorldEvent {
         terminal: TerminalIndex,
         event: TerminalEvent,
     },
+    /// Terminal 0 looks up a request id.
+    Lookup {
+        created_at: Micros,
+    },
     StartPhase(usize),
     StartDisruption(usize),
     EndDisruption(usize),

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rand::RngExt;
 use wulan_replica::PeerMessage;
-use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, SECOND, encode};
+use wulan_types::{ClientMessage, Micros, Recipients, ReplicaId, Request, SECOND, encode};
 
 use super::adversary::Adversary;
 use super::adversary::context::{Context, Injection};
@@ -26,6 +26,16 @@ pub(super) struct Router<'a> {
     adversary: Option<Adversary<'a>>,
     adversary_wakes_at: Micros,
     transcoder: Transcoder,
+}
+
+fn submit_requests(world: &mut World, submissions: Vec<(ReplicaId, Request)>) {
+    for (replica, request) in submissions {
+        // No terminal has this index, so the replies go nowhere.
+        let terminal = world.plan.scenario.terminals + world.counts.adversary_request_count as u32;
+        let message = encode(&ClientMessage::Request(request)).into();
+        world.counts.adversary_request_count += 1;
+        world.schedule_for_process(0, replica.into(), ProcessEvent::Submit { terminal, message });
+    }
 }
 
 impl<'a> Router<'a> {
@@ -130,11 +140,17 @@ impl<'a> Router<'a> {
             message: PeerMessage::clone(message),
             delay: Some(0),
             injections: Vec::new(),
+            submissions: Vec::new(),
+            lookups: Vec::new(),
             keys: &world.keys,
             get_status: &|id| world.machines[usize::from(id)].get_status(world.queue.now),
         };
         script(&mut transit);
-        let Transit { message, delay, injections, .. } = transit;
+        let Transit { message, delay, injections, submissions, lookups, .. } = transit;
+        submit_requests(world, submissions);
+        for created_at in lookups {
+            world.queue.schedule_after(0, WorldEvent::Lookup { created_at });
+        }
         if let Some(delay) = delay
             && let Some(message) = self.transcoder.transcode_forgery(message)
         {
@@ -218,18 +234,7 @@ impl<'a> Router<'a> {
         let result = call(adversary, &mut context);
         world.counts.adversary_proposal_count += context.proposal_count;
         let Context { injections, submissions, .. } = context;
-        for (replica, request) in submissions {
-            // No terminal has this index, so the replies go nowhere.
-            let terminal =
-                world.plan.scenario.terminals + world.counts.adversary_request_count as u32;
-            let message = encode(&ClientMessage::Request(request)).into();
-            world.counts.adversary_request_count += 1;
-            world.schedule_for_process(
-                0,
-                replica.into(),
-                ProcessEvent::Submit { terminal, message },
-            );
-        }
+        submit_requests(world, submissions);
         for Injection { from, to, message, delay } in injections {
             world.trace_event(from.into(), format_args!("is made to send to {to:?}: {message:?}"));
             world.invariants.record_faulty_message(from, &message);

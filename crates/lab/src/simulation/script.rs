@@ -2,7 +2,7 @@
 
 use wulan_replica::{PeerMessage, ReplicaStatus};
 use wulan_types::testing::TestCluster;
-use wulan_types::{Micros, ReplicaId};
+use wulan_types::{Micros, ReplicaId, Request};
 
 /// Sees each copy of each message once the first phase has begun. The invariants have already
 /// checked the message as its sender created it.
@@ -20,6 +20,10 @@ pub struct Transit<'a> {
     pub delay: Option<Micros>,
     /// Further messages, each with its sender and its receiver. The script does not see them.
     pub injections: Vec<(ReplicaId, ReplicaId, PeerMessage)>,
+    /// Requests for a replica's client port, whose replies nobody reads.
+    pub submissions: Vec<(ReplicaId, Request)>,
+    /// The creation times of the request ids that terminal 0 is to look up, once each.
+    pub lookups: Vec<Micros>,
     pub keys: &'a TestCluster,
     /// Returns the status of a running replica.
     pub get_status: &'a dyn Fn(ReplicaId) -> Option<ReplicaStatus>,

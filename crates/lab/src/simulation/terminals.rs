@@ -258,9 +258,13 @@ impl Terminals {
         self.flush_terminal(world, 0)
     }
 
-    /// Looks up the request of a record.
-    pub fn submit_lookup(&mut self, world: &mut World, record_index: usize) -> CheckResult {
-        let RequestRecord { terminal: index, created_at, .. } = self.records[record_index];
+    /// Looks up a request id of the terminal `index`.
+    pub fn submit_lookup(
+        &mut self,
+        world: &mut World,
+        index: TerminalIndex,
+        created_at: Micros,
+    ) -> CheckResult {
         let signer = world.workload.create_signer(&HashScheme, index);
         let (id, now) = (RequestId::new(signer.get_public_key(), created_at), world.queue.now);
         let terminal = self.get_terminal(index);
