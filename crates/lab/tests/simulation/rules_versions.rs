@@ -35,6 +35,12 @@ fn install_next_version(plan: &mut Plan, replica: ReplicaId, interval: Range<Mic
 
 /// Has replica 1 forward an approved proposal for `action` to replica 0.
 pub fn inject_proposal(transit: &mut Transit, action: ConsortiumAction) {
+    let requests = vec![sign_proposal(transit, action)];
+    let forward = wulan_mempool::Message::Forward { sequence_number: 0, requests };
+    transit.injections.push((1, 0, PeerMessage::Mempool(forward)));
+}
+
+fn sign_proposal(transit: &Transit, action: ConsortiumAction) -> Request {
     let (keys, created_at) = (transit.keys, transit.unix_time);
     let proposal =
         ConsortiumProposal { created_at: None, action, nonce: 0, expires_at: Micros::MAX };
@@ -47,9 +53,7 @@ pub fn inject_proposal(transit: &mut Transit, action: ConsortiumAction) {
     let approvals = keys.committee.get_ids().map(approve).collect();
     let operation = Operation::Consortium(Box::new(ConsortiumRequest { proposal, approvals }));
     let signer = keys.create_signer("admin", 0, 0);
-    let requests = vec![Request::sign(&*signer, &cluster_id, created_at, operation, &[]).unwrap()];
-    let forward = wulan_mempool::Message::Forward { sequence_number: 0, requests };
-    transit.injections.push((1, 0, PeerMessage::Mempool(forward)));
+    Request::sign(&*signer, &cluster_id, created_at, operation, &[]).unwrap()
 }
 
 /// Runs `plan` with forced proposals, each of a time and a version.
@@ -121,17 +125,39 @@ fn unforced_proposal_is_rejected_until_every_running_member_supports_the_version
     check_rejection_and_activation(&plan, [SECOND, 3 * SECOND]);
 }
 
-/// Known issue: `journal/bugs/b1575-activation-after-a-downgrade.md`. Like an HTTP terminal, the
-/// proposal does not wait for the end of the epoch.
-#[test]
-#[should_panic(expected = "the activation has stopped a running member")]
-fn unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member() {
+/// Member 3 goes back at 4 s, and an epoch lasts 3 s.
+fn run_downgrade(script: impl FnMut(&mut Transit)) -> RunOutcome {
     let mut plan = create_mixed_plan(4, Policy::Fixed(ProtocolKind::Pbft), 3);
     plan.parameters.epoch_duration_us = 3 * SECOND;
     plan.scenario.phases[0].duration_s = 10.0;
     install_next_version(&mut plan, 3, 0..4 * SECOND);
-    let mut action = Some(ConsortiumAction::ActivateRules { version: NEXT_VERSION });
-    let outcome = run_scripted_plan(&plan, |transit| {
+    run_scripted_plan(&plan, script)
+}
+
+const ACTIVATION: ConsortiumAction = ConsortiumAction::ActivateRules { version: NEXT_VERSION };
+
+#[test]
+fn replica_orders_no_activation_before_the_epoch_of_a_downgrade_has_ended() {
+    let mut submitted_at = [5 * SECOND, 9 * SECOND].into_iter().peekable();
+    let outcome = run_downgrade(|transit| {
+        if submitted_at.next_if(|&time| transit.time >= time).is_some() {
+            transit.submissions.push((0, sign_proposal(transit, ACTIVATION)));
+        }
+    });
+    assert!(list_stopped_replicas(&outcome).is_empty());
+    let entries = outcome.chain.iter().flat_map(|block| &block.entries);
+    let proposals = entries.filter(|entry| matches!(entry.operation, Operation::Consortium(_)));
+    let outcomes = Vec::from_iter(proposals.map(|entry| entry.outcome));
+    assert_eq!(outcomes, [Outcome::Rejected(Rejection::RulesUnsupported)]);
+}
+
+/// Known issue: `journal/bugs/b1575-activation-after-a-downgrade.md`. The proposal has passed the
+/// admission, as it does at a replica of 0.5.0.
+#[test]
+#[should_panic(expected = "the activation has stopped a running member")]
+fn unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member() {
+    let mut action = Some(ACTIVATION);
+    let outcome = run_downgrade(|transit| {
         if let Some(action) = action.take_if(|_| transit.time >= 5 * SECOND) {
             inject_proposal(transit, action);
         }

@@ -3,8 +3,9 @@
 use wulan_ledger::Admission;
 use wulan_mempool::Message as MempoolMessage;
 use wulan_types::{
-    Author, Control, Digest, MAX_STATUS_SUBJECTS, MILLISECOND, Micros, NodeId, Observation, Period,
-    Query, QueryKind, Recipients, Refusal, Rejoin, ReplicaId, Replication, Request,
+    Author, ConsortiumAction, Control, Digest, MAX_STATUS_SUBJECTS, MILLISECOND, Micros, NodeId,
+    Observation, Operation, Period, Query, QueryKind, Recipients, Refusal, Rejoin, ReplicaId,
+    Replication, Request,
 };
 
 use crate::certifier::Certifier;
@@ -80,6 +81,9 @@ impl Replica {
             Event::Request { connection, request } if self.context.is_observer() => {
                 self.context.send_refusal(connection, request.digest, Refusal::NotReady)
             }
+            Event::Request { connection, request } if self.would_stop_member(&request) => {
+                self.context.send_refusal(connection, request.digest, Refusal::Busy)
+            }
             Event::Environment(environment) => {
                 // A frozen virtual machine learns of the pause only by a step of its wall clock.
                 let step_us = environment
@@ -132,6 +136,14 @@ impl Replica {
             }
             Event::JobFinished(result) => self.handle_task_result(result.0),
         }
+    }
+
+    /// Returns whether `request` would activate a rules version that a member has given up in this epoch.
+    fn would_stop_member(&self, request: &Request) -> bool {
+        let Operation::Consortium(approved) = &request.operation else { return false };
+        matches!(approved.proposal.action, ConsortiumAction::ActivateRules { version }
+            if self.executor.state.is_support_outdated(version))
+            && matches!(self.executor.ledger.check_admission(request), Admission::New)
     }
 
     fn handle_query(&mut self, connection: ConnectionId, digest: Digest, query: Query) {
