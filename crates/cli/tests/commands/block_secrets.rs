@@ -21,23 +21,32 @@ fn a_terminal_gets_neither_the_salt_of_a_block_nor_its_inputs() {
         EntryPosition { height, index: receipt.proof.index },
         EntryPosition { height: 1, index: 0 },
     );
-    let period_query = FeedQuery { last_height: height, ..FeedQuery::new(bank, start) };
     let account = AccountId { bank, number: 1 };
     let payer = Payer::new(path, 0, "terminal.key");
-    let answers = [
+    let mut answers = [
         QueryKind::Lookup { id: receipt.proof.entry.id },
         QueryKind::Statement { account, start, row_limit: 10 },
         QueryKind::Feed { bank, start, row_limit: 10 },
         QueryKind::Receipts { positions: vec![position] },
         QueryKind::RowReceipt { position },
         QueryKind::PaymentReceipt { position },
-        QueryKind::ProvenFeed(period_query),
-        QueryKind::ProvenFeed(FeedQuery { with_remittances: true, ..period_query }),
         QueryKind::LatestSummary,
         QueryKind::BlockProof { height },
     ]
     .map(|kind| encode(&payer.send_query(kind).unwrap()))
     .concat();
+    for with_remittances in [false, true] {
+        let mut query =
+            FeedQuery { last_height: height, with_remittances, ..FeedQuery::new(bank, start) };
+        // A page covers a limited number of blocks, and a slow run has made more.
+        while query.start.height <= height {
+            let answer = payer.send_query(QueryKind::ProvenFeed(query)).unwrap();
+            answers.extend(encode(&answer));
+            let QueryAnswer::FeedPage(page) = answer else { panic!("{answer:?}") };
+            assert!(page.get_end() > query.start);
+            query.start = page.get_end();
+        }
+    }
     testnet.stop_cluster();
 
     let is_disclosed = |digest: &Digest| answers.windows(32).any(|bytes| bytes == digest.0);

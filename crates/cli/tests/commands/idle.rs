@@ -5,8 +5,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::harness::{Testnet, run_wulan, wait_until};
+use crate::harness::{Testnet, create_command, run_wulan, wait_until};
 use crate::history::edit_config;
 use crate::recovery::start_last_replica;
 
@@ -38,7 +39,17 @@ fn idle_cluster_proves_an_expiry_that_its_ledger_time_has_not_reached() {
             && status["time"].as_u64().unwrap() > expires_at + 1_000_000
     });
     let lookup = format!("lookup {terminal}:{}", expires_at - 30_000_000);
-    assert_eq!(run_wulan(path, &lookup, 3)["status"], "never_executed");
+    // A slow disk delays the block beyond the replicas' wait. The simulator's
+    // `first_lookup_proves_an_expiry_…` requires the proof from the first lookup.
+    wait_until("the lookup is final", || {
+        let output = create_command(path, &lookup).output().unwrap();
+        let result: Value = serde_json::from_slice(&output.stdout).unwrap();
+        match (output.status.code(), result["status"].as_str()) {
+            (Some(3), Some("never_executed")) => true,
+            (Some(5), Some("unknown")) => false,
+            _ => panic!("{output:?}"),
+        }
+    });
 }
 
 #[test]

@@ -91,6 +91,24 @@ fn requests_after_a_pause_settle_without_readings() {
     assert!(get_resumed_latency_ms(&outcome) < 1_000.0);
 }
 
+#[test]
+fn first_lookup_proves_an_expiry_that_idle_ledger_time_has_not_reached() {
+    for protocol in ProtocolKind::ALL {
+        let plan = create_paused_plan(Policy::Fixed(protocol), 20.0, 1.0);
+        let mut lookup_count = 0;
+        let outcome = run_scripted(&plan, |transit| {
+            if lookup_count == 0 && transit.time >= 10 * SECOND {
+                let status = (transit.get_status)(0).unwrap();
+                let expires_at = status.ledger_time + SECOND;
+                assert!(status.is_idle && transit.unix_time > expires_at + SECOND, "{status:?}");
+                transit.lookups.push(expires_at - plan.parameters.validity_after_us);
+                lookup_count += 1;
+            }
+        });
+        assert_eq!(outcome.coverage.counts["proven_absences"], 1, "{protocol}");
+    }
+}
+
 fn add_phase(plan: &mut Plan, duration_s: f64, rate: f64) {
     let mut phase = plan.scenario.phases[0].clone();
     phase.name = format!("phase-{}", plan.scenario.phases.len());
