@@ -7,6 +7,8 @@ use std::process::{Command, Stdio};
 
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
+use wulan_storage::HistoryDirectory;
+use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
 use crate::harness::{
@@ -182,13 +184,15 @@ fn create_home_behind_its_change(path: &Path) {
 
 #[test]
 fn an_audit_waits_for_the_block_of_a_stored_key_change() {
-    // If bank 0 fetched its last block, the certificate lacks the retired key, and the audit passes.
-    let mut directories = (0..5).map(|_| tempfile::tempdir().unwrap());
+    // If bank 0 has fetched its last block, that has two current signers.
+    let mut directories = (0..10).map(|_| tempfile::tempdir().unwrap());
     let directory = directories.find(|own| {
         create_home_behind_its_change(own.path());
-        !create_command(own.path(), "audit").output().unwrap().status.success()
+        let history = HistoryDirectory::open(&own.path().join("bank-0/data")).unwrap();
+        let (_, certificate) = history.read_block(*history.get_heights().end()).unwrap();
+        certificate.signatures.iter().filter(|&&(signer, _)| signer != 0).count() < 2
     });
-    let directory = directory.expect("each audit accepts a block that a retired key has signed");
+    let directory = directory.expect("bank 0 has never signed its last block");
     let path = directory.path();
     // Nothing on this disk tells its last block from a forgery.
     run_wulan(path, "audit", 5);

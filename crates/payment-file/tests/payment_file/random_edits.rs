@@ -260,7 +260,7 @@ impl Simulation {
         let jobs = Vec::from_iter((0..self.machines.len()).map(|_| {
             // A first run sends its claims before its rows, and each request takes 10 ms.
             let [interrupt_ms, kill_ms] = [(); 2].map(|()| {
-                if self.random.random_bool(0.1) {
+                if self.random.random_bool(0.2) {
                     self.random.random_range(0..120)
                 } else {
                     600_000
