@@ -90,3 +90,25 @@ So they are possible, and the question is whether the default alone does harm, a
 | D25 | No. A key has no right until the admin signs its enrolment, and then exactly those that the command's help states, within that bank. | A script adds `--all-accounts`. No default can know a narrower range. It would stop a person who forgets a limit. |
 
 A person's omission is thus the only case that D23's and D25's requirements prevent, and it remains. `init` and `keygen` say which keys to move, which is no fix.
+
+### D1, D22, D23: no fix keeps the commands of 0.5.0
+
+A model that had written none of the above looked for one.
+
+**D1 and D23.** In each, the harmful run and a run that the manual of 0.5.0 promises have the same arguments, files and ledger state. So no program can treat them differently.
+
+| | The harmful run | The equal run | What 0.5.0 promises for it |
+|---|---|---|---|
+| D1 | A `transfer` without a reference, repeated after its output was lost | A second, equal payment | "A new payment each time it is signed" (`paying.md`) |
+| D1 | An undated reference, repeated after its record has expired | The reuse of that reference | A new payment (`guarantees.md`) |
+| D23 | `publish-keys` after a theft | The same command for a routine change, since copying a file leaves no trace | "Replicas accept the previous keys for an hour" (`encryption.md`) |
+
+Refusing or revoking in the second column therefore breaks the fourth. A question on a terminal would do so too, for anyone who runs the documented command there.
+
+**D22.** The deployment page runs `wulan start --home alder`, and then, as the same user and without further input, `wulan admin … --key alder/admin.key`.
+Whoever gains that user's rights can run the second command, wherever its key is stored and however it is encrypted. So only a break-in that stays inside the replica's process could be stopped, by confining that process.
+
+We tried that with a launcher that used Landlock to deny reading the three files, and nothing else that existed. Four real replicas became ready, the admin command worked, and a confined `cat` could not read `admin.key`.
+But Landlock only grants, and a grant for a directory covers all its files. So each other file of the home needs its own grant, which does not pass to a file that replaces it.
+After a renewal of `api.crt` by a rename, SIGHUP logged "Permission denied" and kept the old certificate; without the launcher it loaded the new one. That breaks another documented step, and `genesis.changes.json` is replaced likewise.
+A privileged parent that passes such files to the replica could avoid that. It is a new process model, and would still leave the keys to a break-in through any other program of that user or of root.

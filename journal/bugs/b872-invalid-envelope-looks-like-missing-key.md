@@ -12,6 +12,16 @@
 But the seed opens the two banks' other payments of that hour, which a disclosure must not reveal. Only a zero-knowledge proof of HPKE and HMAC would avoid that, and the envelope's format cannot change for payers of 0.5.0.
 A key for one payment proves only the case of a right commitment, which the payer can avoid. A dispute thus needs a named reader, such as the regulator.
 
+**Attempt.** A model that had not written the fix built that one-payment proof on the Python reference of the construction, and changed one byte of each part of an envelope. The payee could read none.
+
+| Changed | An outsider with the payment's key |
+|---|---|
+| Ciphertext | Proves it invalid |
+| Nonce, commitment | Sees only that the key misses the commitment, as any key of a lying payee would |
+| The payee's sealed seed | Gets no key, since the payee has none |
+
+The seed, which would decide the second row, decrypted another payment of that hour. The proof was not added: it would make the expected failure below pass, while a faulty payer changes another byte.
+
 **Cost.** None.
 
 **Test.** `test_an_invalid_envelope_differs_from_a_missing_key`, `test_the_row_of_an_invalid_envelope_differs_from_that_of_a_missing_key` and
