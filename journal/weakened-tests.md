@@ -362,7 +362,7 @@ A model that had written none of these changes read each of them.
 
 ## Tests changed between ea04f8cb and ae971688
 
-A model that had changed none of them read every changed test, and found six weaker. A third model made these repairs, which have had no second reader.
+A model that had changed none of them read every changed test, and found six weaker. A third model made these repairs.
 
 | Test | Gap | Now |
 |---|---|---|
@@ -372,3 +372,19 @@ A model that had changed none of them read every changed test, and found six wea
 | `test_oldest_block_of_a_restored_member_…` | It dropped the restored member's margin. | It asserts all four. |
 | `test_the_normal_spelling_of_an_id_…` (B1034) | It lost the transfer without a remittance. | It has both kinds. |
 | `test_cluster_continues_from_old_copies_…` | It waits for equal heights before the copies. | The wait is gone. As the manual says, a copy is restored again only if its replica has gained a block, and a second case always has such a copy. |
+
+### A second reading of those repairs
+
+A model that had written none of them compared each of the first five with the test at ea04f8cb, and also read B2002 and B2003. It made the two changes below, which have had no further reader.
+
+| Test | Verdict |
+|---|---|
+| `a_killed_copy_does_not_take_a_shared_row_…` | As strict. It alone of its file's ten tests fails without the check of a shared row's date. |
+| `no_payment_is_made_twice_or_misreported` | **Was weaker.** Twice the range at the same probability halved the interrupts in each millisecond, and so in a rerun, which sends no claims. The probability is now 0.2 instead of 0.1, and the 400 seeds and the control pass. |
+| `test_a_message_outlasts_a_bic_…` (B1044) | As strict, by reading: the former sequence, with the former marker that is not strict. |
+| `test_oldest_block_of_a_restored_member_…` | As strict, by reading: four exact margins, and every member healthy. |
+| `test_the_normal_spelling_of_an_id_…` (B1034) | Stricter, by reading: the former case without a remittance must now pass. |
+| `idle_cluster_proves_an_expiry_…` (B2002) | As strict. It only skips a status from which no expiry can be computed. |
+| `an_audit_waits_for_the_block_of_a_stored_key_change` (B2003) | **Was weaker.** It discarded each home whose audit passed, so an audit that wrongly passed most homes could pass the test. The block's certificate now selects the home, and its first audit must exit with 5. |
+
+The tests of [B4300 and B4301](bugs/b4300-b4301-tests-on-a-slow-disk.md) changed afterwards.

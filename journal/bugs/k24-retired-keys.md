@@ -18,6 +18,11 @@ This entry first called that impossible. A model that checked it found that a ne
 Only a key that may debit the credited account can submit that return, and it pays from that account, as it could by a transfer.
 The receiving bank gets money, with a link to a payment that it never made.
 
+**Attempt.** Another model made the ledger reject an original unless its signers still have their keys. The forged return was then rejected.
+So was the return of the real credit in `a_receipt_that_a_retired_key_could_have_forged_needs_a_confirmation`, on real processes. One routine key change would end the return window of every credit that the member has signed, so the rule was not kept.
+A block proof or fresh signatures in the request would tell the two apart, but members can make neither once no one has the block, and a stored receipt must still work then.
+A check at admission stops nothing, since the forger has a faulty member's lane. A forged credit is dated before the change, so it can be returned only for one standard lifetime after that.
+
 **What cannot be fixed.** A verifier without the proof of the change has the same inputs as one from before it, for which those keys are valid.
 
 **Cost.** Real receipts and statements need the same confirmation once one of their f + 1 signers has replaced its keys. That is one more query for each block that a call reads.
