@@ -158,21 +158,27 @@ fn an_audit_passes_although_its_replicas_key_is_retired_meanwhile() {
     assert_eq!(audit.wait_for_exit(), Some(0));
 }
 
-/// Leaves bank 0 with the change of its key, and with a data directory that ends before that block.
-/// `new-data` has the block.
+/// Leaves bank 0 with a key change, and with a data directory that ends before that block. The retired
+/// key has signed its last one. `new-data` has the block of the change.
 fn create_home_behind_its_change(path: &Path) {
     let testnet = Testnet::start_cluster(path);
     testnet.wait_for_equal_state(path);
     testnet.stop_cluster();
+    let history = HistoryDirectory::open(&path.join("bank-0/data")).unwrap();
+    let (_, certificate) = history.read_block(*history.get_heights().end()).unwrap();
+    drop(history);
+    // That is bank 0, unless two other members have signed sooner.
+    let signer = certificate.signatures.iter().map(|&(signer, _)| signer).min().unwrap();
     let mut copy = Command::new("cp");
     assert!(
         copy.args(["-a", "bank-0/data", "old-data"]).current_dir(path).status().unwrap().success()
     );
     let testnet = Testnet::start_cluster(path);
-    submit_proposal(path, "replace-keys --bank 0 --new-replica-key new.key", 1..4, 0);
+    let action = format!("replace-keys --bank {signer} --new-replica-key new.key");
+    submit_proposal(path, &action, (0..4).filter(|&bank| bank != usize::from(signer)), 0);
     testnet.stop_cluster();
-    let rename_file = |old, new| fs::rename(path.join(old), path.join(new)).unwrap();
-    rename_file("new.key", "bank-0/replica.key");
+    let rename_file = |old: &str, new: &str| fs::rename(path.join(old), path.join(new)).unwrap();
+    rename_file("new.key", &format!("bank-{signer}/replica.key"));
     let testnet = Testnet::start_cluster(path);
     testnet.wait_for_equal_state(path);
     testnet.stop_cluster();
@@ -184,16 +190,9 @@ fn create_home_behind_its_change(path: &Path) {
 
 #[test]
 fn an_audit_waits_for_the_block_of_a_stored_key_change() {
-    // If bank 0 has fetched its last block, that has two current signers.
-    let mut directories = (0..10).map(|_| tempfile::tempdir().unwrap());
-    let directory = directories.find(|own| {
-        create_home_behind_its_change(own.path());
-        let history = HistoryDirectory::open(&own.path().join("bank-0/data")).unwrap();
-        let (_, certificate) = history.read_block(*history.get_heights().end()).unwrap();
-        certificate.signatures.iter().filter(|&&(signer, _)| signer != 0).count() < 2
-    });
-    let directory = directory.expect("bank 0 has never signed its last block");
+    let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
+    create_home_behind_its_change(path);
     // Nothing on this disk tells its last block from a forgery.
     run_wulan(path, "audit", 5);
 
