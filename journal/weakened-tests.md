@@ -385,6 +385,6 @@ A model that had written none of them compared each of the first five with the t
 | `test_oldest_block_of_a_restored_member_…` | As strict, by reading: four exact margins, and every member healthy. |
 | `test_the_normal_spelling_of_an_id_…` (B1034) | Stricter, by reading: the former case without a remittance must now pass. |
 | `idle_cluster_proves_an_expiry_…` (B2002) | As strict. It only skips a status from which no expiry can be computed. |
-| `an_audit_waits_for_the_block_of_a_stored_key_change` (B2003) | **Was weaker.** It discarded each home whose audit passed, so an audit that wrongly passed most homes could pass the test. On a slow disk it also needed many homes. The setup now retires a key that has signed the last block, and the first audit must exit with 5. |
+| `an_audit_waits_for_the_block_of_a_stored_key_change` (B2003) | **Was weaker.** It discarded each home whose audit passed, so an audit that wrongly passed most homes could pass the test. With up to 600 ms for each sync, bank 0 had also signed its last block in none of ten homes. The setup now retires a key that has signed the last block, and the first audit must exit with 5. |
 
 The tests of [B4300 and B4301](bugs/b4300-b4301-tests-on-a-slow-disk.md) changed afterwards.
