@@ -36,7 +36,19 @@ So the others would have to build the block from their votes. That needs the vie
 which determine the header that the receipt signs. This release has neither, and they were not restored.
 
 A later reading of 0.1.0 confirmed that. The ledger time of such a block is easy to derive, but whether it holds a decision depends on the old control records, and that decision on the old learner.
-The two old learners have about 7,800 lines. A wrong header would contradict a receipt, whereas the stall ends with a declaration, so no code was tried.
+The two old learners have about 7,800 lines. A wrong header would contradict a receipt, whereas the stall ends with a declaration.
+
+### An attempt without the old learners
+
+We then ran the code that builds blocks from the votes of versions 3 and 4 on the stored samples of versions 1 and 2. It was not kept.
+
+| Step | Result |
+|---|---|
+| Unchanged | The old votes decode, but all three tests stalled on the batches of the next block, since the converted state has no executed tips. |
+| With the tips, the lanes' clocks and the protocol followed from the recorded blocks | The upgrade ended without the silent member, but built no block, although the logs hold locks for the next slot. `a_block_with_a_receipt_is_kept_although_its_other_signer_denies_it` failed for both samples: a receipt was lost. |
+
+A lock's signatures cover the digest of the epoch's configuration, and the converted state has only the genesis's. Reading it from an old decision would allow the cuts, but still not the headers, which need the old learners.
+So a fix exists, and it is to restore both. We judged that a greater risk to receipts than a stall which an operator can end.
 
 A liar can also still stall members that have to catch up before their logs end at one block.
 
