@@ -18,6 +18,8 @@ use crate::{MemberHealth, Problem, Progress, ReplicaState};
 const STALL_TIMEOUT: Micros = 3 * SECOND;
 /// Two seconds at the shortest block interval.
 const MAX_LAG_BLOCKS: Height = 1_000;
+/// A longer round trip is due to a queue, which may delay only one direction.
+const MAX_LINK_DELAY: Micros = SECOND / 4;
 
 /// A median clock that is `MAX_BACKDATING` slow gets requests refused. This limit still exceeds the
 /// permitted error of 1 s by the link's delay, which a measured offset includes.
@@ -313,7 +315,11 @@ pub(crate) fn compute_clock_offsets(context: &Context, now: Micros) -> Vec<Optio
         if is_own {
             Some(own_offset)
         } else {
-            offset.filter(|_| !is_unresponsive(context, now, id))
+            // A peer's clock looks slow by the link's delay, and the own one does not.
+            let link = context.environment.links.get(usize::from(id));
+            let delay = link.map_or(0, |link| link.round_trip_us / 2).min(MAX_LINK_DELAY);
+            let offset = offset.filter(|_| !is_unresponsive(context, now, id));
+            offset.map(|offset| offset.saturating_add_unsigned(delay))
         }
     };
     let offsets: Vec<_> = context.get_committee().get_ids().map(get_offset).collect();

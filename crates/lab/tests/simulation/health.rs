@@ -103,6 +103,18 @@ fn clocks_within_a_second_of_true_time_on_both_sides_keep_the_margin() {
 }
 
 #[test]
+fn link_delay_does_not_make_the_own_permitted_clock_skewed() {
+    let skews = (0..)
+        .zip([970_000, -970_000, -970_000, -970_000])
+        .map(|(replica, offset_us)| DisruptionKind::ClockSkew { replica, offset_us });
+    let mut plan = create_faulty_plan(skews);
+    plan.scenario.phases[0].rtt_ms = 200.0;
+    for status in collect_statuses(&plan, |_| {}) {
+        check_status(&status, None, 1, [Healthy; 4]);
+    }
+}
+
+#[test]
 fn skewed_clock_uses_up_the_margin_that_maintenance_would_need() {
     let statuses = collect_statuses(&create_faulty_plan([create_skew(3, -60)]), |_| {});
     let health = [Healthy, Healthy, Healthy, ClockSkewed];
