@@ -21,9 +21,9 @@
 | `Derivation::find_record` | `AM05` | A verified entry under one of the return's references returns the same credit with another amount. |
 | `Derivation::find_record`, for a rejected entry | Its reason | That entry has the return's tag, or returns its credit under the reference that a claim of equal content names. |
 | `Derivation::find_claimed_result` | The ledger's reason | A claim of equal content names the reference, whose verified entry is a rejected return of the same credit. |
-| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element or an oversized supplement. Any other, such as an irregular id or a part that no transaction carries, persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
+| `reject_payment`, recorded | `RC01`, `AG01`, `NOOR`, `DT01`, `FF01`, `CH17` | The receipt of the recorded rejection under each possible reference. The fault is an ambiguous element or an oversized supplement. Any other, such as an irregular id, a part that no transaction carries, or a payee's bank that f + 1 replicas state as closed, persisted under settings read 5 s after the delivery. `NOOR` needs the entry at a stated position, or f + 1 refusals of a certified one. Beside a transfer without a `TxId`, it also follows from another credit with the stated one. |
 | `reject_payment`, for a return without `RtrId` | Its fault | It sends no request. f + 1 replicas state an earlier record of an invalid transaction under its reference, whose verified entry has its content tag. |
-| `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, free again for the stated date, or has a comparable entry with another tag; no spelling with other spaces has its content; and the stated date has not expired. |
+| `reject_payment`, unrecorded | The fault, or `AM05` | The defect is in the bytes. At a height ordered after the delivery, each possible reference is unused, rejected, free again for the stated date, or has a comparable entry with another tag; no spelling with other spaces has its content; a return without `RtrId` has no claim that leads to another result; and the stated date has not expired. |
 | `reject_payment`, without a reference | The fault | The bytes have no id under which a copy could have been paid. |
 | `separate_returns` | `AM05` | An earlier transaction of the message has the same content and name of its credit, and no `RtrId`. That holds in any state of the directory. One with other content is first looked up, as above. |
 | `send_recall` | `CH17`, `FF01` | The receipt of a rejection that is recorded under the recall's reference. |

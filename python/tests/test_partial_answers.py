@@ -1,12 +1,13 @@
 """Correct replicas may lag, and refuse a whole query for its first block. Proxies do the same."""
 
 import contextlib
+import hashlib
 import struct
 import time
 
 import pytest
 from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
-from iso_messages import format_pacs_008
+from iso_messages import create_uetr, format_pacs_008
 from local_cluster import run_cluster, wait_until
 from lying_replica import (
     ANSWER_MESSAGE,
@@ -114,6 +115,21 @@ def test_a_lagging_status_pays_no_other_spelling(proxied_cluster, tmp_path, firs
     start_lag(proxies, [STATUSES], 2)
     network.run_command("transfer", "--file", path, exit_code=5)
     assert network.read_credit("1-5") == credit
+
+
+def test_a_lagging_status_pays_no_return_under_another_name(proxied_cluster, tmp_path):
+    network, hubs, proxies = proxied_cluster
+    position, key_path = settle_payment(hubs, 4), network.directory / "bank-1/terminal.key"
+    # Release 0.5.0 derives this reference from the MsgId and the UETR, and makes no claim.
+    ids = struct.pack("<I3sBI36sI", 3, b"M&1", 1, 36, create_uetr(4).encode(), 0)
+    reference = "M" + hashlib.sha256(b"\x11message-reference" + ids).hexdigest()[:30]
+    options = ["--original", position, "--reason", "AC04", "--amount", 100]
+    network.run_command("return", *options, "--reference", reference, key_path=key_path)
+    path, name = tmp_path / "copy.xml", format_ids(position=position)
+    start_lag(proxies, [STATUSES], 1)
+    assert hubs[1].read_statuses(format_returns(format_return(name))) == ["PDNG NARR"]
+    start_lag(proxies, [STATUSES], 2)
+    run_return_file(network, path, name, None, exit_code=5)
 
 
 def test_an_enquiry_by_a_transaction_id_takes_no_lagging_status(proxied_cluster):

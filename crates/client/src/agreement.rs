@@ -271,7 +271,18 @@ impl<'a> ReplicaPoll<'a> {
             }
             // Release 0.5.0 always answers so, and any other replica may have the receipt.
             Refusal::NotAuthorized if self.kind.find_later_credit().is_some() => {
-                self.has_all_prompt_results()
+                // That includes one that was late before, or lacks the later credit's block.
+                let has_replied = |id| {
+                    self.has_final_reply(id)
+                        || matches!(
+                            self.results.get(&id),
+                            Some(Err(ClientError::Connection { .. }))
+                        )
+                };
+                (0..self.replica_count as ReplicaId).all(has_replied)
+                    || self.count_refusals(wulan_types::NO_EARLIER_CREDIT)
+                        >= self.get_threshold(Threshold::Refusal)
+                    || self.started_at.elapsed() > STRAGGLER_TIMEOUT
             }
             _ => !reason.is_transient(),
         }

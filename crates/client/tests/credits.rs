@@ -4,6 +4,8 @@
 #[path = "support/servers.rs"]
 mod servers;
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use servers::{certify_row, create_client, start_refusing_servers};
@@ -102,6 +104,31 @@ async fn one_upgraded_replica_shows_an_earlier_credit() {
         let find_credit = async { while find_earlier_height(credits).await != Some(5) {} };
         assert!(tokio::time::timeout(TIMEOUT, find_credit).await.is_ok(), "{credits:?}");
     }
+}
+
+#[tokio::test]
+async fn an_upgraded_replica_that_lags_shows_an_earlier_credit() {
+    let find_credit = async || {
+        let has_block = Arc::new(AtomicBool::new(false));
+        let keys = start_refusing_servers(move |keyring, kind| {
+            let height = match (kind.find_later_credit(), keyring.own_id) {
+                (None, _) => 9,
+                (_, 0) if has_block.swap(true, Ordering::Relaxed) => 5,
+                (_, 0) => return Err(Refusal::Undecided),
+                _ => return Err(Refusal::NotAuthorized),
+            };
+            let to = AccountId { bank: BankId(0), number: 0 };
+            let operation = Operation::create_transfer(PAYER, to, 9, "RENT".parse().ok(), b"");
+            Ok(QueryAnswer::Receipt(certify_operation(keyring, height, operation).into()))
+        })
+        .await;
+        let client = create_client(&keys, TIMEOUT);
+        let later = client.find_credit(PAYER.bank, "RENT".parse().unwrap()).await.unwrap().unwrap();
+        client.find_earlier_credit(&later).await.unwrap()
+    };
+    // On a slow machine its answer can be late.
+    let repeat_search = async { while find_credit().await.is_none() {} };
+    assert!(tokio::time::timeout(TIMEOUT, repeat_search).await.is_ok());
 }
 
 /// What remains of B814: replicas of release 0.5.0 refuse although they have an earlier credit.

@@ -319,14 +319,19 @@ impl Derivation {
 }
 
 /// Returns `row` under the reference that all its copies use, or the answer that prevents its request.
-pub(super) async fn select_reference(ledger: &impl Ledger, mut row: Row) -> Result<Row, Answer> {
+pub(super) async fn select_reference(
+    ledger: &impl Ledger,
+    mut row: Row,
+    min_height: Height,
+) -> Result<Row, Answer> {
     let Some(derivation) = row.derivation.take() else { return Ok(row) };
-    row.reference = match derivation.find_record(ledger, &row, 0).await.map_err(convert_error)? {
-        // The request moves nothing, and renews that record.
-        Some((reference, result)) if result != create_incomparable_result() => reference,
-        Some(_) => return Err(Answer::Inconclusive(Rejection::ContentNotComparable)),
-        None => derivation.claim_reference(ledger).await?,
-    };
+    row.reference =
+        match derivation.find_record(ledger, &row, min_height).await.map_err(convert_error)? {
+            // The request moves nothing, and renews that record.
+            Some((reference, result)) if result != create_incomparable_result() => reference,
+            Some(_) => return Err(Answer::Inconclusive(Rejection::ContentNotComparable)),
+            None => derivation.claim_reference(ledger).await?,
+        };
     if let Some(credit_return) = &mut row.credit_return {
         credit_return.transfer.reference = row.reference.clone();
     }

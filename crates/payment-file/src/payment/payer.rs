@@ -68,6 +68,8 @@ pub struct Payer<'a, L> {
     ledger: &'a L,
     list: &'a PaymentList,
     results: &'a mut [RowResult],
+    /// A lookup from this height on sees the results from before the run.
+    min_height: Height,
     /// It is not polled again once `stop_reason` is `Interrupted`.
     interrupt: BoxFuture<'a, ()>,
     report_progress: &'a (dyn Fn(Progress) + Sync),
@@ -103,6 +105,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         ledger: &'a L,
         list: &'a PaymentList,
         results: &'a mut [RowResult],
+        min_height: Height,
         interrupt: BoxFuture<'a, ()>,
         report_progress: &'a (dyn Fn(Progress) + Sync),
     ) -> Self {
@@ -111,6 +114,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
             ledger,
             list,
             results,
+            min_height,
             interrupt,
             report_progress,
             stop_reason: None,
@@ -218,6 +222,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
         let (ledger, permits) = (self.ledger.clone(), self.signing_permits.clone());
         let reservation_sender = self.reservation_sender.clone();
         let references = row.derivation.is_some().then(|| self.selected_references.clone());
+        let min_height = self.min_height;
         let payment = async move {
             let prepare_row = async {
                 // Any other row was unused when the plan was read.
@@ -225,7 +230,7 @@ impl<'a, L: Ledger> Payer<'a, L> {
                     Box::pin(restore_record(&ledger, &row)).await?;
                 }
                 Box::pin(claim_spaces(&ledger, &row)).await?;
-                select_reference(&ledger, row).await
+                select_reference(&ledger, row, min_height).await
             };
             let row = match prepare_row.await {
                 Ok(row) => row,

@@ -23,7 +23,8 @@ use super::list_dates::{
 use super::new_transactions::check_new_transactions;
 use super::old_lists::RowClaims;
 use super::payer::{Payer, Progress, StopReason};
-use super::spaced_ids::find_current_copies;
+use super::single::read_lookup_height;
+use super::spaced_ids::find_spaced_copies;
 use super::unpaid_rows::list_unpaid_rows;
 use super::{Ledger, OfferedRow, RowResult, RowStatus, find_recorded_result};
 use crate::RunError;
@@ -325,21 +326,28 @@ impl Plan {
                 outcome = prepare_payments => outcome?,
             }
         }
+        let mut min_height = 0;
         if matches!(list.source, Source::Message(_)) && results.iter().any(RowResult::needs_request)
         {
-            tokio::select! {
-                biased;
-                () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
-                indexes = find_current_copies(ledger, &list.rows) => for index in indexes? {
+            let stop_copies = async {
+                min_height = read_lookup_height(ledger, &list.rows).await?;
+                for index in find_spaced_copies(ledger, &list.rows, min_height).await? {
                     if results[index].needs_request() {
                         results[index] = create_incomparable_result();
                     }
-                },
+                }
+                Ok::<_, ClientError>(())
+            };
+            tokio::select! {
+                biased;
+                () = interrupt.clone() => stop_reason = Some(StopReason::Interrupted),
+                outcome = stop_copies => outcome?,
             }
         }
         if stop_reason.is_none() {
             let interrupt = interrupt.clone().boxed();
-            let payer = Payer::new(ledger, &list, &mut results, interrupt, report_progress);
+            let payer =
+                Payer::new(ledger, &list, &mut results, min_height, interrupt, report_progress);
             let (reason, height, references) = payer.pay_rows().await;
             (stop_reason, rejection_height) = (reason, rejection_height.max(height));
             references.into_iter().for_each(|(index, own)| list.rows[index].reference = own);

@@ -10,13 +10,25 @@ use super::conflicts::{
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
 use super::dropped_records::{renew_record, restore_record};
-use super::spaced_ids::{claim_spaces, find_current_copies, find_spaced_copies};
+use super::spaced_ids::{claim_spaces, find_id, find_spaced_copies};
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
 async fn submit_row(ledger: &impl Ledger, row: &Row) -> Result<Answer, ClientError> {
     let request = ledger.sign_request(row.create_operation(), row.get_remittance().into()).await?;
     Ok(ledger.submit_request(request).await)
+}
+
+/// Returns the height from which a lookup sees every copy of `rows` that had a result before this call.
+/// The ledger would pay a copy under another reference, so a replica that lags must not answer.
+pub(super) async fn read_lookup_height(
+    ledger: &impl Ledger,
+    rows: &[Row],
+) -> Result<Height, ClientError> {
+    match rows.iter().find(|own| own.derivation.is_some() || find_id(own).is_some()) {
+        Some(row) => ledger.order_read(row.payment.from).await,
+        None => Ok(0),
+    }
 }
 
 async fn prepare_records(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
@@ -35,7 +47,9 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
 }
 
 async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
-    if !Box::pin(find_current_copies(ledger, std::slice::from_ref(row))).await?.is_empty() {
+    let rows = std::slice::from_ref(row);
+    let min_height = Box::pin(read_lookup_height(ledger, rows)).await?;
+    if !Box::pin(find_spaced_copies(ledger, rows, min_height)).await?.is_empty() {
         return Ok(create_incomparable_result());
     }
     for _ in 0..MAX_ROUNDS {
@@ -45,7 +59,7 @@ async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, Client
                 Ok(()) => submit_row(ledger, row).await?,
                 Err(answer) => answer,
             },
-            Some(_) => match Box::pin(select_reference(ledger, row.clone())).await {
+            Some(_) => match Box::pin(select_reference(ledger, row.clone(), min_height)).await {
                 Ok(row) => submit_row(ledger, &row).await?,
                 Err(answer) => answer,
             },
@@ -54,7 +68,7 @@ async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, Client
         if !needs_resolution(&result) {
             return Ok(result);
         }
-        let height = if let Answer::Rejected { height, .. } = answer { height } else { 0 };
+        let height = if let Answer::Rejected { height, .. } = answer { height } else { min_height };
         let status = ledger.read_statuses([row.create_subject()].into_iter(), height).await?[0];
         return Ok(select_result(
             result,

@@ -21,7 +21,7 @@ use crate::list::{Payment, Row};
 const CHUNK_LENGTH: usize = 100_000;
 
 /// Returns the `TxId` or the `RtrId` that is the reference of `row`, unless it is irregular.
-fn find_id(row: &Row) -> Option<&str> {
+pub(super) fn find_id(row: &Row) -> Option<&str> {
     let is_message = row.terms.content_tag?.rule == ContentRule::ISO_TRANSACTION;
     let is_id = row.derivation.is_none() && !row.reference.is_uuid();
     Some(row.reference.as_str()).filter(|id| is_message && is_id && check_id_spelling(id).is_ok())
@@ -213,16 +213,6 @@ pub(super) async fn find_spaced_copies(
     let statuses = ledger.read_statuses(subjects.into_iter(), min_height).await?;
     let pairs = indexes.into_iter().zip(statuses);
     Ok(pairs.filter(|(_, own)| *own == PaymentStatus::Unused).map(|(index, _)| index).collect())
-}
-
-/// Like [`find_spaced_copies`], and it sees every copy that had a result before this call. The ledger
-/// would pay each spelling, so a replica that lags must not answer.
-pub(super) async fn find_current_copies(
-    ledger: &impl Ledger,
-    rows: &[Row],
-) -> Result<Vec<usize>, ClientError> {
-    let Some(row) = rows.iter().find(|own| find_id(own).is_some()) else { return Ok(Vec::new()) };
-    find_spaced_copies(ledger, rows, ledger.order_read(row.payment.from).await?).await
 }
 
 /// Records the spaces of the id of `row` for as long as its record lasts. After an error, `row` must
