@@ -4,7 +4,8 @@
 - **Symptom.** With half of the lanes closed, ledger time stopped. Requests moved it for one more minute, and after that nothing executed and no closure ended.
 - **Cause.** Only ledger time ends a closure, and it follows the median lane. A closure outlasts its fault, by hours for an excess, so two of four members could be closed although they were never faulty together.
   A `cluster_window_bytes` that gives a lane over 128 MiB can also close correct lanes for their excess.
-- **Refuted.** Up to f closed lanes stop nothing, in any mix of forks and excess. The lower drain closes no correct lane with the default window: above its limit it stores at most 30 KiB a second of the 39 that 31 banks permit, or 7.3 of 12 with four (computed).
+  So can hours of a pending jump at a full quota, since only ledger time drains the heartbeats' excess. Both were only read, and can still close up to f correct lanes for a time.
+- **Refuted.** Up to f closed lanes stop nothing, in any mix of forks and excess. The lower drain closes no correct lane with the default window while ledger time advances: above its limit it stores at most 30 KiB a second of the 39 that 31 banks permit, or 7.3 of 12 with four (computed).
 - **Fix.** Under version 6, no lane is closed while f others are. A forked lane then only starts an incarnation, and its member is barred from leading. Runs with at most f closed lanes execute as before.
 - **Rejected.** A median of the open lanes lets a minority of fast clocks move ledger time. Reopening the earliest closure for a new one makes two lanes with equal debts swap in every block.
 - **Cost.** While f lanes are closed, nothing limits the excess of a further violator. A closed lane also still counts as a fault: beside one, a second member of four that is down stops ledger time until it returns.
