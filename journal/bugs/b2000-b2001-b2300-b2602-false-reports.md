@@ -10,4 +10,4 @@
 | B2602 | `archive restore` exited with 5 for a `pending` segment below an archived one. | Uploads run in parallel, and only `archive status` waited for them. | It waits for up to 30 s too. | None; the order of uploads is a race. |
 
 B2602 also showed the newest segment as `missing`, once in 112 commands. The code shows one cause; the original run was not repeated. A segment's `.share` file is named before its `.blocks` file, and an upload that listed it in between failed and left it to the repair.
-A reader of a running data directory now skips a pair whose `.blocks` file is staged: `segment_is_not_listed_between_the_renames_of_its_files`.
+A reader of a running data directory now skips a pair whose `.blocks` file is staged: `segment_is_not_listed_between_the_renames_of_its_files`, which fails without that.

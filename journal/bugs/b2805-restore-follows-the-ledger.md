@@ -10,4 +10,4 @@
 
 **Cost.** One read of a footer for each such segment.
 
-**Test.** `restore_ends_with_the_first_segment_that_is_newer_than_its_start`.
+**Test.** `restore_ends_with_the_first_segment_that_is_newer_than_its_start`, which fails by its assertion without the fix.

@@ -16,6 +16,6 @@
 
 **Cause.** Every start on a copy counted as a continuation of the consortium.
 
-**Fix.** The start is recorded only once the replica votes, and only if it has logged no rejoin. A peer's proof of a lost statement shows that the chain went on. A member that is merely late for a continuation rejoins without one.
+**Fix.** The copy's height is recorded only once the replica votes, and only if it has logged no rejoin. A peer's proof of a lost statement shows that the chain went on. A member that is merely late for a continuation rejoins without one.
 
-**Test** of both: `test_copy_of_a_running_replica_is_detected_and_its_proven_loss_disputes_no_block`.
+**Tests.** `test_copy_that_is_written_over_its_original_is_detected` for B3000, and `test_copy_of_a_running_replica_is_detected_and_its_proven_loss_disputes_no_block` for B3001. Each fails by its last assertion without its fix.

@@ -63,7 +63,9 @@ def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
         for member in cluster.members:
             home = cluster.get_home(member)
             with (home / "start.log").open("a") as log:
-                process = subprocess.Popen([*command, script, binary], cwd=home, stderr=log)
+                process = subprocess.Popen(
+                    [*command, script, binary], cwd=home, stdout=subprocess.PIPE, stderr=log
+                )
                 cluster.processes[member] = process
         cluster.wait_for_full_margin()
         if remedy == "archives":
@@ -106,3 +108,7 @@ def test_cluster_whose_disks_are_all_full_resumes_by_pruning(tmp_path, remedy):
                 (cluster.get_home(member) / "has-archive").touch()
         cluster.wait_for_full_margin()
         cluster.pay_transfers(1, 2, 1, 10)
+        # An archive outlives `unshare` briefly, and must not write while its directory is deleted.
+        for process in cluster.processes.values():
+            process.kill()
+            process.communicate()
