@@ -12,7 +12,7 @@
 
 **Cost.** A real change at a height that was once disputed no longer proves the blocks below it; the data directory or a later block must.
 
-**Test.** `test_archives_that_run_through_a_continuation_drop_its_abandoned_change` fails without the fix, by stopped pruning. The finder's script passes in both forms.
+**Test.** `test_archives_that_run_through_a_continuation_drop_its_abandoned_change` fails without the fix, by stopped pruning. The finder's script passes with shorter and with longer epochs, also after a restart beside undetected copies. A change of keys was not run.
 
 ## B4801: an audit's state vouched for another chain
 
