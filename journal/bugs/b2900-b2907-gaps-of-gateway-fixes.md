@@ -13,4 +13,4 @@
 | B2906 (regression) | A file of returns that 0.5.0 had begun was refused. | The checks of B2700 and B2711 preceded the lookup of the return. | A return that has settled passes them. An unpaid one still needs its correction. | `test_a_return_obeys_the_original_group_of_its_message_and_a_malformed_date` |
 | B2907 | A settled `TxId` of 35 characters got `RJCT` with two added spaces. | It was too long for a reference, so nothing was looked up. | Such an id is looked up without its spaces. | `test_a_copy_whose_id_is_invalid_by_its_white_space_is_not_rejected` |
 
-The Python tests fail without their fixes.
+Each test fails without its fix.

@@ -9,6 +9,6 @@
 | B4106 | `INV 17` could pay again after `INV17`, if an account had moved and the first block was pruned. | The status is then a conflict, and an unreadable entry counted as other content. A readable one was compared already. | It counts as a possible copy. A different payment with such an id stays `PDNG` while that record lasts. | `a_conflict_whose_entry_is_pruned_may_be_a_copy`, without real processes |
 | B4107 | A file's return by `TxId` debited the earlier of two credits, if the replicas lagged behind the later one. | Only the gateway waited until correct replicas are current. | Such a file waits 5 s before its scan. | `test_a_file_waits_for_a_later_credit_with_the_same_id`, in which proxies replay earlier pages |
 
-- The three Python tests fail without their fixes.
+- Each test fails without its fix.
 - A malformed copy of a transfer still renews nothing. It may have lost its acceptance time, and a record of the standard lifetime would then bind its `TxId` for a week.
 - A file does not count an open reservation as a second match. That is no credit yet, and no hub has booked it.
