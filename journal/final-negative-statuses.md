@@ -44,11 +44,11 @@
 - An unrecorded rejection does not bind a corrected copy, nor see one that is still in flight.
 - A malformed copy without any valid date is rejected if its settlement is pruned or excluded, and its record has expired.
 - `AM05` concerns the content that was delivered. A return with an `RtrId` is other content once a position is added.
-- An enquiry with only a `TxId`, or with a UETR and any date, gets the status of the latest payment with it, also if a later one is on its way. That can be the rejection of a repeat whose first record had expired or was dropped.
-- A retained record is the latest under its `TxId`. If an equal instant payment has reused that id on a later day, the first one's repeat as a standard payment gets the later result.
+- An enquiry with only a `TxId`, or with a UETR and any date, gets the status of the latest payment with it, also if a later one is on its way. That can be the rejection of a repeat whose first record had expired or was dropped ([B4250](bugs/b4250-status-of-another-use.md)).
+- A retained record is the latest under its `TxId`. If an equal instant payment has reused that id on a later day, the first one's repeat as a standard payment gets the later result ([B4251](bugs/b4250-status-of-another-use.md)).
 - A gateway of 0.5.0 answers `ACSC` for a copy with other attributes.
 - A recall that an earlier release delivered is rejected if this one finds its ids malformed.
-- A copy of a delivered recall that is too large, or has a part that no transaction carries, is rejected if the first one's record has expired, or if 0.5.0 delivered it under another name of the original.
+- A copy of a delivered recall that is too large, or has a part that no transaction carries, is rejected if the first one's record has expired, or if 0.5.0 delivered it under another name of the original ([B4252](bugs/b4250-status-of-another-use.md)).
 
 ## Requests, files and reads
 
@@ -73,7 +73,7 @@ It only read the other cases above, and did not read the replicas' proofs of abs
 | `GET /events` | 410 | That `too_old`, for a block or for the first row's remittance. An absent member gives 503. |
 | A feed's row of a two-phase payment | A pruned remittance | That `too_old`, for its own block's query ([B840](bugs/b840-remittance-marked-as-pruned.md)). |
 
-A replica's own HTTP interface relays one replica's refusal, which is no verdict. `None` from `find_credit` and `find_earlier_credit` needs f + 1 replicas, and is final nowhere: the first gives `PDNG`, and the second lets a return pay the only match.
+A replica's own HTTP interface relays one replica's refusal, which is no verdict. `None` needs f + 1 replicas from `find_credit`, and n − f from `find_earlier_credit`. It is final nowhere: the first gives `PDNG`, and the second lets a return pay the only match.
 
 ## The seeded test
 

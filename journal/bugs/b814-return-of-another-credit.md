@@ -21,7 +21,7 @@ The gateway took the latest, because no query found the earlier one. It now walk
 A replica that lags could also hide the later credit, so the gateway searches again after 5 s if a credit with that `TxId` is old enough to have a successor.
 
 - **Cost:** One more search for each return by name, and 5 s for one by `TxId` of a credit that is older than 30 s. A return that matches two credits needs the position.
-- **Limits:** One receipt proves an earlier credit, so after f + 1 refusals of 0.5.0 the client waits for the other replicas, up to 1 s. If none of 0.6.0 answers by then, the gateway still takes the latest match.
+- **Limits:** One receipt proves an earlier credit, so the client needs n − f final replies, and [waits for the other replicas](b4750-stale-reads-of-returns-and-enquiries.md). If none of 0.6.0 answers by then, the gateway still takes the latest match.
   Refusing instead would stop every return by name at a gateway that is upgraded first. During an upgrade, that wait slows each such return to the slowest replica's round trip. A pruned credit is no candidate; a stated date keeps its return from taking a later one ([B1510](b1510-date-of-original-is-ignored.md)).
 - **Test:** `test_a_return_that_matches_two_credits_takes_neither`, `one_replica_can_neither_hide_nor_invent_an_earlier_credit` and `one_upgraded_replica_shows_an_earlier_credit`, which fails without the wait. `an_earlier_credit_is_found_without_an_upgraded_replica` is expected to fail.
 

@@ -33,12 +33,12 @@ def add_instrument(message, is_instant=False):
     return message.replace("<ChrgBr>", INSTRUMENT + time * is_instant + "<ChrgBr>")
 
 
-def deliver_instant(hub, name):
+def deliver_instant(hub, name, messages=MESSAGES):
     """On a slow machine a payment can miss its lifetime."""
     results = []
 
     def deliver_message():
-        message = add_instrument(MESSAGES[name], is_instant=True)
+        message = add_instrument(messages[name], is_instant=True)
         acceptance_days[name] = datetime.date.fromisoformat(message.split("<AccptncDtTm>")[1][:10])
         results[:] = hub.post_message(message)
         return results[0].findtext("{*}TxSts") != "PDNG"
@@ -149,3 +149,27 @@ def test_a_new_standard_transaction_settles(hub):
 def test_an_instant_repeat_gets_the_first_settlement(hub, first_results):
     first, result = first_results["instant"], deliver_instant(hub, "instant")
     assert result.findtext("{*}ClrSysRef") == first.findtext("{*}ClrSysRef")
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B4251"))
+def test_a_retained_rejection_answers_no_transaction_of_an_earlier_day(hub):
+    """The earlier day's payment with that id may have settled."""
+    message = MESSAGES["reused id"].replace("T3", "T4")
+    assert deliver_instant(hub, "retained", {"retained": message}).findtext("{*}TxSts") == "RJCT"
+    day = acceptance_days["retained"] - datetime.timedelta(days=1)
+    message = add_instrument(message).replace(f">{CREATION_TIME[:10]}<", f">{day}<")
+    assert hub.read_statuses(message) != ["RJCT AM04"], "B4251: it gets the later day's result"
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B4250"))
+def test_an_enquiry_does_not_get_the_rejection_of_a_settled_payments_repeat(network, hub):
+    messages = {"enquired": format_pacs_008((8, "1"))}
+    assert deliver_instant(hub, "enquired", messages).findtext("{*}TxSts") == "ACSC"
+    drop_instant_records(network)
+    # The repeat finds no funds, so this is the last test.
+    client = network.create_client()
+    balance = client.read_balance("0-5").receipt.balance
+    assert client.submit_request(client.sign_transfer("0-5", "0-9", balance)).status == "settled"
+    deliver_instant(hub, "enquired", messages)
+    statuses = hub.read_statuses(format_followup("pacs.028.001.03", 8))
+    assert statuses != ["RJCT AM04"], "B4250: the payment has settled"

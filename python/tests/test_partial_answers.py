@@ -39,6 +39,7 @@ MAX_STALENESS_S, MIN_REUSE_DELAY_S = 5, 30
 class PartialReplica(LyingReplica):
     query_numbers = (RECEIPTS, STATUSES, CREDIT, *PAGE_QUERIES)
     refuses_batches, stale_numbers, stale_until = False, (), 0
+    stale_height, stale_status = 1, bytes(1)
 
     def is_lie_due(self, kind):
         if kind[0] == RECEIPTS:
@@ -50,9 +51,10 @@ class PartialReplica(LyingReplica):
         if kind[0] == RECEIPTS:
             return REFUSAL_MESSAGE, bytes([TOO_OLD])
         if kind[0] == STATUSES:
-            # Every reference was unused at height 1.
+            # By default, every reference was unused at height 1.
             [count] = struct.unpack_from("<I", kind, 1)
-            return ANSWER_MESSAGE, struct.pack("<BQI", STATUSES_ANSWER, 1, count) + bytes(count)
+            header = struct.pack("<BQI", STATUSES_ANSWER, self.stale_height, count)
+            return ANSWER_MESSAGE, header + self.stale_status * count
         return ANSWER_MESSAGE, self.answers[kind[0]][kind]
 
 
@@ -89,6 +91,21 @@ def test_an_enquiry_waits_for_a_later_credit_with_the_same_id(proxied_cluster):
     [status] = hubs[1].post_message(format_about(ENQUIRY, format_ids(transaction="E"), payer=0))
     assert status.findtext("{*}ClrSysRef") != first_position
     wait_for_search(hubs[1], "E", position)
+
+
+def test_a_lookup_takes_no_earlier_payment_from_lagging_replicas(proxied_cluster, monkeypatch):
+    network, hubs, proxies = proxied_cluster
+    first_position = pay_again(network, hubs, "L", 500, [])
+    position = pay_again(network, hubs, "L", 500, [first_position])
+    height, index = map(int, first_position.split(":"))
+    monkeypatch.setattr(PartialReplica, "stale_height", height)
+    monkeypatch.setattr(PartialReplica, "stale_status", struct.pack("<BQI", 1, height, index))
+    client = network.create_client()
+    start_lag(proxies, [STATUSES], 2)
+    assert "{}:{}".format(*client.look_up_reference("L").position) == position
+    start_lag(proxies, [STATUSES], 2)
+    receipt = network.run_command("lookup", "--reference", "L")["receipt"]
+    assert receipt["certificate"]["header"]["height"] == int(position.split(":")[0])
 
 
 def test_a_file_waits_for_a_later_credit_with_the_same_id(proxied_cluster, tmp_path):

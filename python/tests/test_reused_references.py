@@ -10,6 +10,7 @@ import pytest
 from hub import Hub, prune_history, read_final_statuses, run_hub_cluster
 from iso_messages import BICS, format_agent
 from local_cluster import wait_until
+from test_message_parts import add_supplement
 from test_originals import (
     ACCEPTANCE,
     ANSWER,
@@ -156,6 +157,18 @@ def test_a_late_return_with_a_space_in_its_id_is_rejected(network, hubs, tmp_pat
     late = format_return(format_ids(position="{}:{}".format(*position)), return_id="R 17")
     message = format_returns(late).replace(BICS[1], "DDDDITMMXXX")
     assert hubs[3].read_statuses(message) == ["RJCT TM01"]
+
+
+@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="^B4252"))
+def test_a_faulty_copy_of_a_recall_is_not_rejected_after_its_record_has_expired(network, hubs):
+    """It passes while the record is retained, as it is after the next test."""
+    pay_again(network, hubs, "G", 100, [])
+    recall = format_about(RECALL, format_ids(transaction="G"), number=21)
+    assert read_final_statuses(hubs[0], recall) == ["ACTC"]
+    time.sleep(INSTANT_LIFETIME_S)
+    network.read_credit("0-1")
+    statuses = hubs[0].read_statuses(add_supplement(recall))
+    assert statuses != ["RJCT CH17"], "B4252: it was delivered"
 
 
 def test_a_recall_is_not_delivered_again_after_its_record_has_expired(network, hubs):

@@ -7,7 +7,9 @@ use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep, timeout};
-use wulan_types::{QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Threshold};
+use wulan_types::{
+    NO_EARLIER_CREDIT, QueryAnswer, QueryKind, Refusal, ReplicaId, ReplicaSet, Threshold,
+};
 
 use crate::backoff::{FIRST_BACKOFF, MAX_BACKOFF};
 use crate::client::SharedQuery;
@@ -19,6 +21,8 @@ use crate::{Client, ClientError};
 pub(crate) const POLL_DELAY: Duration = Duration::from_millis(250);
 /// How long a poll waits for all replicas, where any one of them may improve its answer.
 pub(crate) const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(1);
+/// A correct replica's answers reflect every older receipt, even while it is idle.
+pub const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 type QueryResult = Result<QueryAnswer, ClientError>;
 
@@ -200,7 +204,24 @@ impl<'a> ReplicaPoll<'a> {
         self.list_asked().filter(|&id| !self.has_final_reply(id))
     }
 
-    /// Returns whether every replica has a result, or has had ample time for one.
+    /// Returns whether n - f replicas have given a final reply.
+    pub(crate) fn has_final_quorum(&self) -> bool {
+        self.asked_count - self.list_absent().count() >= self.get_threshold(Threshold::Liveness)
+    }
+
+    /// Returns whether a replica without a final reply may still give one soon, even a late replica.
+    fn has_pending_replica(&self) -> bool {
+        let elapsed = self.started_at.elapsed();
+        self.list_absent().any(|id| match self.results.get(&id) {
+            None => elapsed <= STRAGGLER_TIMEOUT,
+            // A replica that lags for longer counts as down, so that a faulty one has no veto.
+            Some(Err(ClientError::Refused(_))) => elapsed <= MAX_STALENESS,
+            Some(_) => false,
+        })
+    }
+
+    /// Returns whether every replica that is not late has a result, or has had ample time for one.
+    /// That is no evidence of an absence.
     pub(crate) fn has_all_prompt_results(&self) -> bool {
         let has_all =
             self.asked_count == self.replica_count && self.list_awaited().get_count() == 0;
@@ -269,20 +290,12 @@ impl<'a> ReplicaPoll<'a> {
             Refusal::TooOld => {
                 self.has_all_final_results() && self.has_final_reply(self.home_replica)
             }
-            // Release 0.5.0 always answers so, and any other replica may have the receipt.
-            Refusal::NotAuthorized if self.kind.find_later_credit().is_some() => {
-                // That includes one that was late before, or lacks the later credit's block.
-                let has_replied = |id| {
-                    self.has_final_reply(id)
-                        || matches!(
-                            self.results.get(&id),
-                            Some(Err(ClientError::Connection { .. }))
-                        )
-                };
-                (0..self.replica_count as ReplicaId).all(has_replied)
-                    || self.count_refusals(wulan_types::NO_EARLIER_CREDIT)
-                        >= self.get_threshold(Threshold::Refusal)
-                    || self.started_at.elapsed() > STRAGGLER_TIMEOUT
+            // Release 0.5.0 denies without a search, and a correct replica may have a shorter history.
+            Refusal::NotAuthorized | NO_EARLIER_CREDIT
+                if self.kind.find_later_credit().is_some() =>
+            {
+                self.count_refusals(NO_EARLIER_CREDIT) >= self.get_threshold(Threshold::Liveness)
+                    || (self.has_final_quorum() && !self.has_pending_replica())
             }
             _ => !reason.is_transient(),
         }

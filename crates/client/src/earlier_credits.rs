@@ -7,8 +7,8 @@ use crate::{Client, ClientError};
 
 impl Client {
     /// Finds the latest credit, reservation or release to this bank that precedes `later`, and has its
-    /// payer's bank and its reference. The receipt has no remittance. `None` means that f + 1 replicas
-    /// retain none or run release 0.5.0, and that no other has promptly supplied one.
+    /// payer's bank and its reference. The receipt has no remittance. `None` means that n - f replicas
+    /// have given a final reply without one. If some run release 0.5.0, the rest had time to supply one.
     pub async fn find_earlier_credit(
         &self,
         later: &Receipt,
@@ -27,7 +27,10 @@ impl Client {
         let mut poll = ReplicaPoll::new(self, QueryKind::create_earlier_credit(start));
         let receipt = loop {
             let is_refused = match poll.receive_result().await {
-                Err(ClientError::Refused(Refusal::NotAuthorized | NO_EARLIER_CREDIT)) => true,
+                // At its timeout, a poll reports any refusal of f + 1 replicas.
+                Err(ClientError::Refused(Refusal::NotAuthorized | NO_EARLIER_CREDIT)) => {
+                    poll.has_final_quorum().then_some(true).ok_or(ClientError::Timeout)?
+                }
                 result => result.map(|()| false)?,
             };
             let receipts = poll.list_answers().into_iter().filter_map(|answer| match answer {

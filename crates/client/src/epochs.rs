@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use futures_util::FutureExt;
 use futures_util::future::BoxFuture;
-use wulan_types::{AccountId, BankId, ConsortiumAction, Epoch, Operation};
+use wulan_types::{AccountId, BankId, BlockHeader, ConsortiumAction, Operation};
 
 use crate::{Client, Resolution, Settlement};
 
@@ -21,8 +21,8 @@ impl Client {
     /// activation waits for at most half of its validity, so call this first if epochs are longer.
     pub fn wait_for_next_epoch(&self) -> BoxFuture<'_, Result<(), Resolution>> {
         async {
-            let first_epoch = self.read_current_epoch().await?;
-            while self.read_current_epoch().await? <= first_epoch {
+            let first_epoch = self.read_current_header(BankId(0)).await?.epoch;
+            while self.read_current_header(BankId(0)).await?.epoch <= first_epoch {
                 tokio::time::sleep(READ_INTERVAL).await;
             }
             Ok(())
@@ -31,12 +31,15 @@ impl Client {
     }
 
     /// An ordered read is never stale, and makes an idle ledger add a block. The receipt of its
-    /// rejection serves as well, so the key need not belong to the account's bank.
-    async fn read_current_epoch(&self) -> Result<Epoch, Resolution> {
-        let read = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
+    /// rejection serves as well, so the key need not belong to `bank`.
+    pub(crate) async fn read_current_header(
+        &self,
+        bank: BankId,
+    ) -> Result<BlockHeader, Resolution> {
+        let read = Operation::Balance { account: AccountId { bank, number: 0 } };
         let request = self.sign_request(read, &[]).or(Err(Resolution::Unknown))?;
         match self.execute_request(&request).await {
-            Settlement::Saved(receipt) => Ok(receipt.certificate.header.epoch),
+            Settlement::Saved(receipt) => Ok(receipt.certificate.header),
             Settlement::Refused(reason) => Err(Resolution::Refused(reason)),
             _ => Err(Resolution::Unknown),
         }

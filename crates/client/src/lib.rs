@@ -39,6 +39,7 @@ mod tables;
 mod terminal;
 mod verifier;
 
+pub use agreement::MAX_STALENESS;
 pub use change_file::{ChangeFile, ChangeFileError};
 pub use client::{Client, create_nonce};
 pub use cluster::Cluster;

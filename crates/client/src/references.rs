@@ -4,14 +4,14 @@ use std::pin::pin;
 
 use futures_util::future::try_join_all;
 use tokio::sync::SemaphorePermit;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use wulan_types::{
     BankId, EntryPosition, Height, MAX_STATUS_SUBJECTS, Operation, Outcome, PaymentStatus,
     QueryAnswer, QueryKind, Receipt, Reference, ReferenceRules, Refusal, Rejection, Request,
     StatusSubject, Threshold,
 };
 
-use crate::agreement::ReplicaPoll;
+use crate::agreement::{MAX_STALENESS, ReplicaPoll};
 use crate::{Client, ClientError};
 
 /// The most polls of one call that are in flight.
@@ -143,15 +143,35 @@ impl Client {
         }
     }
 
+    /// Returns a height from which replicas know every result from before this call. If the cluster
+    /// orders no read for this key, it waits until each correct replica is current or refuses queries.
+    async fn wait_for_current_height(&self) -> Height {
+        let deadline = Instant::now() + MAX_STALENESS;
+        let bank = self.0.cluster.get_committee().get_bank(self.0.home_replica);
+        if let Ok(Ok(header)) = timeout_at(deadline, Box::pin(self.read_current_header(bank))).await
+        {
+            return header.height;
+        }
+        sleep_until(deadline).await;
+        0
+    }
+
     /// Finds the latest settlement or final rejection of this client's bank under `reference`, or else
     /// under another Unicode form of it, in the records or the retained history.
     pub async fn look_up_reference(
         &self,
         reference: Reference,
     ) -> Result<ReferenceLookup, ClientError> {
-        let forms = reference.list_unicode_forms().into_iter().map(StatusSubject::Reference);
-        let statuses = self.read_payment_statuses(forms, 0).await?;
-        let status = statuses.into_iter().find(|&status| status != PaymentStatus::Unused);
+        let read_status = async |min_height| {
+            let forms = reference.list_unicode_forms().into_iter().map(StatusSubject::Reference);
+            let statuses = self.read_payment_statuses(forms, min_height).await?;
+            Ok::<_, ClientError>(statuses.into_iter().find(|&own| own != PaymentStatus::Unused))
+        };
+        let mut status = read_status(0).await?;
+        // A replica that lags may still show an earlier payment under `reference`.
+        if status.is_some() {
+            status = read_status(self.wait_for_current_height().await).await?;
+        }
         let mut lookup =
             ReferenceLookup { status: status.unwrap_or(PaymentStatus::Unused), receipt: None };
         let Some(position) = lookup.status.get_position() else { return Ok(lookup) };

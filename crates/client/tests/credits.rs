@@ -5,10 +5,11 @@
 mod servers;
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use servers::{certify_row, create_client, start_refusing_servers};
+use wulan_client::ClientError;
 use wulan_types::*;
 
 const TIMEOUT: Duration = Duration::from_secs(120);
@@ -129,6 +130,66 @@ async fn an_upgraded_replica_that_lags_shows_an_earlier_credit() {
     // On a slow machine its answer can be late.
     let repeat_search = async { while find_credit().await.is_none() {} };
     assert!(tokio::time::timeout(TIMEOUT, repeat_search).await.is_ok());
+}
+
+/// A replica's reply to the query for an earlier credit: its height, a refusal, or silence.
+type Reply = Option<Result<Height, Refusal>>;
+const RELEASE_5: Reply = Some(Err(Refusal::NotAuthorized));
+const DENIAL: Reply = Some(Err(NO_EARLIER_CREDIT));
+const LAG: Reply = Some(Err(Refusal::Undecided));
+
+/// Each replica gives its replies in order, and then repeats the last one.
+async fn poll_earlier_height(
+    replies: [&'static [Reply]; 4],
+    timeout: Duration,
+) -> Result<Option<Height>, ClientError> {
+    let create_credit = |keyring: &Keyring, height| {
+        let to = AccountId { bank: BankId(0), number: 0 };
+        let operation = Operation::create_transfer(PAYER, to, 9, "RENT".parse().ok(), b"");
+        certify_operation(keyring, height, operation)
+    };
+    let query_counts = Arc::new([0; 4].map(AtomicUsize::new));
+    let keys = servers::start_partly_silent_servers(move |keyring, kind| {
+        let replica = usize::from(keyring.own_id);
+        if kind.find_later_credit().is_none() {
+            return Some(Err(Refusal::NotAuthorized));
+        }
+        let index = query_counts[replica].fetch_add(1, Ordering::Relaxed);
+        let reply = replies[replica][index.min(replies[replica].len() - 1)]?;
+        Some(reply.map(|height| QueryAnswer::Receipt(create_credit(keyring, height).into())))
+    })
+    .await;
+    let later = create_credit(&keys.create_keyring(0), 9);
+    let credit = create_client(&keys, timeout).find_earlier_credit(&later).await?;
+    Ok(credit.map(|own| own.get_position().height))
+}
+
+#[tokio::test]
+async fn two_denials_do_not_hide_the_earlier_credit_of_lagging_replicas() {
+    let lagging: &[Reply] = &[LAG, LAG, Some(Ok(5))];
+    for denial in [&[RELEASE_5], &[DENIAL]] {
+        let height = poll_earlier_height([lagging, lagging, denial, denial], TIMEOUT).await;
+        assert_eq!(height.unwrap(), Some(5), "{denial:?}");
+    }
+}
+
+#[tokio::test]
+async fn two_denials_are_inconclusive_while_the_other_replicas_are_silent() {
+    for denial in [&[RELEASE_5], &[DENIAL]] {
+        let replies: [&[Reply]; 4] = [denial, &[None], &[None], denial];
+        let result = poll_earlier_height(replies, Duration::from_secs(2)).await;
+        assert!(matches!(result, Err(ClientError::Timeout)), "{denial:?}: {result:?}");
+    }
+}
+
+#[tokio::test]
+async fn one_replica_cannot_block_the_denial_of_an_earlier_credit() {
+    for denial in [&[RELEASE_5], &[DENIAL]] {
+        for fault in [&[None], &[LAG]] {
+            let height = poll_earlier_height([fault, denial, denial, denial], TIMEOUT).await;
+            assert_eq!(height.unwrap(), None, "{denial:?}, {fault:?}");
+        }
+    }
 }
 
 /// What remains of B814: replicas of release 0.5.0 refuse although they have an earlier credit.

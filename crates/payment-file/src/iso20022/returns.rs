@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::io::{Read, Seek};
-use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use tokio::time::{Instant, sleep_until};
+pub use wulan_client::MAX_STALENESS;
 use wulan_client::{Client, ClientError};
 use wulan_types::{
     BankId, Committee, ContentTag, CreditReturn, EntryPosition, Page, PageScope, PaymentDate,
@@ -35,8 +35,6 @@ use crate::{ClusterLedger, Ledger, RunError};
 const ORIGINAL_AGENTS: [&str; 2] = ["OrgnlTxRef/CdtrAgt", "OrgnlTxRef/DbtrAgt"];
 /// Each return holds the proof of its credit in memory.
 const MAX_RETURN_COUNT: usize = 100_000;
-/// A correct replica's answers reflect every older receipt, even while it is idle.
-pub const MAX_STALENESS: Duration = Duration::from_secs(5);
 
 /// One return, whose credit is not looked up yet.
 pub struct ReturnInstruction {
