@@ -1,10 +1,12 @@
 """No stated value is ignored, and no status stays pending after a moved agent or a closure."""
 
 import concurrent.futures
+import contextlib
+import shutil
 
 import pytest
 from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
-from iso_messages import BICS, create_uetr
+from iso_messages import BICS, create_uetr, read_fields
 from test_originals import (
     ACCEPTANCE,
     ANSWER,
@@ -53,6 +55,7 @@ def add_groups(message, *groups):
 
 RETURN_GROUP, PAYMENT_GROUP = format_definition("pacs.004"), format_definition("pacs.008")
 REJECTED_GROUP = "<GrpSts>RJCT</GrpSts>"
+MALFORMED_DATE = "<IntrBkSttlmDt>today</IntrBkSttlmDt>"
 
 
 @pytest.mark.parametrize(
@@ -65,6 +68,7 @@ REJECTED_GROUP = "<GrpSts>RJCT</GrpSts>"
         (5, "", [("M&amp;1", REJECTED_GROUP), ("M2", REJECTED_GROUP)], "PDNG CH17"),
         (6, "", [("M2", ""), ("M3", "")], "PDNG NOOR"),
         (7, ORIGINAL_AMOUNT.replace(">5<", ">5.001<"), [], "PDNG AM12"),
+        (8, "", [("M&amp;1", REJECTED_GROUP), ("M2", "<GrpSts>ACCP</GrpSts>")], "PDNG NOOR"),
     ],
 )
 def test_a_contradictory_answer_accepts_nothing(hubs, executor, number, elements, groups, expected):
@@ -107,10 +111,62 @@ def test_an_enquiry_matches_its_agents_its_amount_and_one_of_its_groups(hubs):
 def test_a_malformed_copy_of_a_return_under_another_name_is_not_rejected(hubs):
     ids = format_ids(number=20, position=settle_payment(hubs, 20))
     assert hubs[1].read_statuses(format_returns(format_return(ids))) == ["ACSC"]
-    date = "<IntrBkSttlmDt>today</IntrBkSttlmDt>"
     for amount, expected in [("1", "ACSC"), ("2", "RJCT DT01")]:
-        copy = format_returns(format_return(format_ids(number=20) + date, amount))
+        copy = format_returns(format_return(format_ids(number=20) + MALFORMED_DATE, amount))
         assert hubs[1].read_statuses(copy) == [expected]
+
+
+@pytest.mark.parametrize(("number", "has_position"), [(21, True), (22, False)])
+def test_a_malformed_return_is_no_copy_of_another_in_its_message(hubs, number, has_position):
+    position, name = settle_payment(hubs, number), format_ids(number=number)
+    other_name = format_ids(position=position) if has_position else name
+    message = format_returns(format_return(other_name + MALFORMED_DATE), format_return(name))
+    for _ in range(2):
+        statuses = read_final_statuses(hubs[1], message)
+        assert statuses == ["RJCT DT01" if has_position else "RJCT AM05", "ACSC"]
+
+
+def test_an_enquiry_may_repeat_the_unknown_agent_of_a_rejected_payment(hubs):
+    message = format_payment(23, "T-23", has_uetr=False).replace(BICS[1], UNKNOWN_BIC)
+    assert hubs[0].read_statuses(message) == ["RJCT RC01"]
+    parties = format_parties(0, 1).replace(BICS[1], UNKNOWN_BIC)
+    enquiry = format_about(ENQUIRY, format_ids(transaction="T-23"), parties)
+    assert hubs[0].read_statuses(enquiry) == ["RJCT RC01"]
+
+
+def test_an_enquiry_about_a_return_may_repeat_a_removed_agent_of_its_credit(
+    network, hubs, tmp_path
+):
+    change_directory(network, tmp_path / "add", "--set", f"{MOVED_BIC}=1-9")
+    assert hubs[0].read_statuses(format_payment(24).replace(BICS[1], MOVED_BIC)) == ["ACSC"]
+    message = format_returns(format_return(format_ids(number=24), return_id="R-24"))
+    assert read_final_statuses(hubs[1], message) == ["ACSC"]
+    change_directory(network, tmp_path / "remove", "--remove", MOVED_BIC)
+    ids = format_group("NOTPROVIDED", elements=RETURN_GROUP) + format_ids(None, "R-24", 24)
+    for bic, expected in [(MOVED_BIC, "ACSC"), (UNKNOWN_BIC, "PDNG NOOR")]:
+        parties = format_parties(0, 1).replace(BICS[1], bic)
+        assert hubs[1].read_statuses(format_about(ENQUIRY, ids, parties)) == [expected]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B4901"))
+def test_a_restricted_key_pays_another_spelling_of_another_accounts_id(network, hubs, tmp_path):
+    key_path, admin_path = tmp_path / "desk.key", network.directory / "bank-0/admin.key"
+    network.run_command("keygen", "--terminal", key_path)
+    request = network.run_command("admin", "request-enrolment", "--bank", 0, key_path=key_path)
+    options = [request["enrolment"], "--accounts", "0-1"]
+    network.run_command("admin", "enrol", *options, key_path=admin_path)
+    for name in ("reading.key", "tag.key"):
+        shutil.copy(admin_path.with_name(name), tmp_path)
+    settle_payment(hubs, 25, "INV25", has_uetr=False)
+    path, map_path = tmp_path / "payment.xml", tmp_path / "map.csv"
+    path.write_text(format_payment(26, "INV 25", has_uetr=False))
+    map_path.write_text(f"identifier,account\n{BICS[0]},0-1\n")
+    with contextlib.suppress(AssertionError):
+        options = ["--file", path, "--account-map", map_path]
+        network.run_command("transfer", *options, key_path=key_path)
+    [(status, text)] = read_fields(f"{path}.pacs.002.xml", "TxInfAndSts", "TxSts", "AddtlInf")
+    assert text != "content_not_comparable", "B4901: the key cannot read the other payment"
+    assert status != "PDNG"
 
 
 def test_an_answer_and_an_enquiry_may_repeat_an_agent_that_has_moved(

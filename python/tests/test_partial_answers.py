@@ -1,7 +1,9 @@
 """Correct replicas may lag, and refuse a whole query for its first block. Proxies do the same."""
 
+import collections
 import contextlib
 import hashlib
+import re
 import struct
 import time
 
@@ -20,6 +22,7 @@ from lying_replica import (
     TOO_OLD,
     LyingReplica,
 )
+from test_contradictory_values import MALFORMED_DATE
 from test_originals import (
     ENQUIRY,
     format_about,
@@ -41,7 +44,12 @@ class PartialReplica(LyingReplica):
     refuses_batches, stale_numbers, stale_until = False, (), 0
     stale_height, stale_status = 1, bytes(1)
 
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.query_counts = collections.Counter()
+
     def is_lie_due(self, kind):
+        self.query_counts[kind] += 1
         if kind[0] == RECEIPTS:
             return self.refuses_batches and struct.unpack_from("<I", kind, 1)[0] > 1
         is_stale = kind[0] in self.stale_numbers and time.monotonic() < self.stale_until
@@ -63,6 +71,13 @@ def start_lag(proxies, query_numbers, duration_s=MAX_STALENESS_S):
         proxy.stale_numbers, proxy.stale_until = query_numbers, time.monotonic() + duration_s
 
 
+def count_searches(proxy, hub, message):
+    """Return the statuses of `message`, and the queries that `proxy` got for each credit."""
+    proxy.query_counts.clear()
+    statuses, counts = hub.read_statuses(message), dict(proxy.query_counts)
+    return statuses, [count for kind, count in counts.items() if kind[0] == CREDIT]
+
+
 @pytest.fixture(scope="module")
 def proxied_cluster(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
@@ -80,16 +95,38 @@ def proxied_cluster(tmp_path_factory):
         yield cluster, [Hub(url) for url in cluster.gateway_urls], proxies
 
 
-# The tests that reuse a reference come first: no record expires before an earlier, dated one.
-def test_an_enquiry_waits_for_a_later_credit_with_the_same_id(proxied_cluster):
-    network, hubs, proxies = proxied_cluster
-    first_position = pay_again(network, hubs, "E", 500, [])
+@pytest.fixture(scope="module")
+def old_position(proxied_cluster):
+    """That of a credit whose reference `E` may be reused by now."""
+    network, hubs, _ = proxied_cluster
+    position = pay_again(network, hubs, "E", 500, [])
     time.sleep(MIN_REUSE_DELAY_S)
-    position = pay_again(network, hubs, "E", 500, [first_position])
+    return position
+
+
+# The tests that reuse a reference come first: no record expires before an earlier, dated one.
+def test_a_large_enquiry_searches_only_once_for_most_old_credits(proxied_cluster, old_position):
+    _, hubs, proxies = proxied_cluster
+    enquiry, transaction_count = format_about(ENQUIRY, format_ids(transaction="E"), payer=0), 400
+    transaction = re.search("<TxInf>.*</TxInf>", enquiry)[0]
+    enquiry = enquiry.replace(transaction, transaction * transaction_count)
+
+    def has_avoided_second_searches():
+        """A search repeats its query while another replica is slow."""
+        statuses, query_counts = count_searches(proxies[1], hubs[1], enquiry)
+        print(query_counts)
+        return set(statuses) == {"ACSC"} and sum(query_counts) < 2 * transaction_count
+
+    wait_until(has_avoided_second_searches)
+
+
+def test_an_enquiry_waits_for_a_later_credit_with_the_same_id(proxied_cluster, old_position):
+    network, hubs, proxies = proxied_cluster
+    position = pay_again(network, hubs, "E", 500, [old_position])
     # The proxies replay their first answers.
     start_lag(proxies, [CREDIT])
     [status] = hubs[1].post_message(format_about(ENQUIRY, format_ids(transaction="E"), payer=0))
-    assert status.findtext("{*}ClrSysRef") != first_position
+    assert status.findtext("{*}ClrSysRef") != old_position
     wait_for_search(hubs[1], "E", position)
 
 
@@ -154,6 +191,20 @@ def test_an_enquiry_by_a_transaction_id_takes_no_lagging_status(proxied_cluster)
     assert hubs[0].read_statuses(format_payment(3, "T-3", has_uetr=False)) == ["ACSC"]
     start_lag(proxies, [STATUSES], 1)
     assert hubs[0].read_statuses(format_about(ENQUIRY, format_ids(transaction="T-3"))) == ["ACSC"]
+
+
+def test_a_malformed_return_searches_only_the_credits_of_its_payer(proxied_cluster):
+    _, hubs, proxies = proxied_cluster
+    settle_payment(hubs, 5)
+    message = format_returns(format_return(format_ids(number=5) + MALFORMED_DATE))
+
+    def has_searched_one_bank():
+        """A replica that lags behind the credit makes it search all banks."""
+        statuses, query_counts = count_searches(proxies[1], hubs[1], message)
+        assert statuses == ["RJCT DT01"]
+        return len(query_counts) == 1
+
+    wait_until(has_searched_one_bank)
 
 
 def test_a_refused_batch_of_receipts_skips_no_comparison(proxied_cluster, monkeypatch):

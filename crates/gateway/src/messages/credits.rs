@@ -55,17 +55,29 @@ impl MessageRun {
         Ok(Err(Miss::OtherEntry(Fault::new(UNKNOWN_ORIGINAL, message))))
     }
 
+    /// Searches all banks unless `payer_bank` has the credit, since its agent may have been another bank's.
+    async fn list_named_credits(
+        &self,
+        DerivedReturn { original, payer_bank, .. }: &DerivedReturn,
+    ) -> Result<Vec<Result<Receipt, Miss>>> {
+        if let Some(position) = original.position {
+            return Ok(vec![self.fetch_row(original, position).await?]);
+        }
+        let mut credit = original.clone();
+        credit.payer_bank = *payer_bank;
+        match self.search_credit(&credit).await? {
+            Ok(receipt) => Ok(vec![Ok(receipt)]),
+            Err(_) => self.search_all_banks(original).await,
+        }
+    }
+
     /// Returns the reference that a copy has claimed, and its result. It needs no directory: the claim
     /// covers the agents as they are written.
     pub(super) async fn find_claimed_result(
         &self,
-        DerivedReturn { input, original }: &DerivedReturn,
+        derived @ DerivedReturn { input, original, .. }: &DerivedReturn,
     ) -> Result<Option<(Reference, RowResult)>> {
-        let credits = match original.position {
-            Some(position) => vec![self.fetch_row(original, position).await?],
-            None => self.search_all_banks(original).await?,
-        };
-        for credit in credits.into_iter().flatten() {
+        for credit in self.list_named_credits(derived).await?.into_iter().flatten() {
             let (entry, position) = (&credit.proof.entry, credit.get_position());
             if let Some((from, to, _)) = entry.operation.get_transfer()
                 && to.bank == self.service.terminal.get_bank()

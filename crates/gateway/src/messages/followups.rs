@@ -7,7 +7,7 @@ use wulan_payment_file::iso20022::fault::{Fault, UNKNOWN_ORIGINAL};
 use wulan_payment_file::iso20022::{
     Followup, MessageKind, Original, StatusCode, TransactionStatus,
 };
-use wulan_types::{Receipt, ReservationAnswer, ReturnReason};
+use wulan_types::{Entry, Receipt, ReservationAnswer, ReturnReason};
 
 use super::originals::{FoundPayment, Miss, PaymentKind, may_be_reused};
 use super::{MessageRun, create_pending_status};
@@ -21,6 +21,14 @@ impl Miss {
 
 fn create_status(receipt: &Receipt) -> TransactionStatus {
     TransactionStatus::from_entry(&receipt.proof.entry, receipt.get_position())
+}
+
+/// Like [`Original::needs_message`]. The record of an invalid transaction has no agents to compare.
+fn needs_message(original: &Original, entry: &Entry) -> bool {
+    match entry.operation.get_transfer() {
+        Some((from, to, _)) if from == to => original.without_unknown_agents().needs_message(),
+        _ => original.needs_message(),
+    }
 }
 
 impl MessageRun {
@@ -70,7 +78,7 @@ impl MessageRun {
                 if first_kind == PaymentKind::Transfer
                     && entry.operation.get_return().is_none()
                     && entry.classify_row().is_none()
-                    && original.needs_message() =>
+                    && needs_message(original, &entry) =>
             {
                 create_pending_status(
                     "the latest payment with that id is rejected, so the ledger has no message to compare; state its date",

@@ -105,6 +105,18 @@ impl MessageRun {
                 None => None,
             };
             result = original.check_remittance(&entry.operation, receipt.as_ref());
+            // The agents in an enquiry about a return are those of its credit.
+            if result.is_err()
+                && original.has_unknown_agent()
+                && let Some(credit_return) = entry.operation.get_return()
+            {
+                let credit_position = credit_return.get_original_position();
+                let credit = self.ledger.fetch_retained_receipt(credit_position).await?;
+                result = original.check_unknown_agents(credit.as_ref()).and_then(|()| {
+                    (original.without_unknown_agents())
+                        .check_remittance(&entry.operation, receipt.as_ref())
+                });
+            }
         }
         Ok(describe_mismatch(result, position)
             .map_err(|error| Fault::from_error(&error, UNKNOWN_ORIGINAL)))
@@ -364,6 +376,25 @@ impl MessageRun {
         Ok(None)
     }
 
+    /// Like [`Self::find_row`], but an enquiry by `TxId` rules out a new credit that the replicas lacked.
+    async fn find_current_row(
+        &self,
+        original: &Original,
+        kind: PaymentKind,
+    ) -> Result<Result<(Receipt, bool), Miss>> {
+        if self.kind != MessageKind::StatusRequest || !original.has_reusable_name() {
+            return self.find_row(original, kind).await;
+        }
+        let _permit = self.selection_permits.acquire().await?;
+        let is_current = self.has_current_replicas();
+        let result = self.find_row(original, kind).await?;
+        if is_current || !result.as_ref().is_ok_and(|(own, _)| may_be_reused(own)) {
+            return Ok(result);
+        }
+        self.wait_for_current_replicas().await;
+        self.find_row(original, kind).await
+    }
+
     /// Finds a debit or a credit. Without a position, a return is found only if it is this bank's.
     pub(super) async fn find_payment(
         &self,
@@ -375,16 +406,7 @@ impl MessageRun {
         let may_be_debit =
             kind == PaymentKind::Return || original.payer_bank.is_none_or(|own| own == bank);
         if original.position.is_some() || !may_be_debit {
-            let mut result = self.find_row(original, kind).await?;
-            // The replicas may have lacked a new credit with the same `TxId`.
-            if self.kind == MessageKind::StatusRequest
-                && original.has_reusable_name()
-                && result.as_ref().is_ok_and(|(own, _)| may_be_reused(own))
-            {
-                self.wait_for_current_replicas().await;
-                result = self.find_row(original, kind).await?;
-            }
-            match result {
+            match self.find_current_row(original, kind).await? {
                 Ok((receipt, is_confirmed)) => {
                     let position = receipt.get_position();
                     return Ok(Ok(FoundPayment::from_entry(

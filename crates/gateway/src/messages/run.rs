@@ -28,7 +28,7 @@ pub(super) struct MessageRun {
     pub ledger: MessageLedger,
     pub times: Option<MessageTimes>,
     pub kind: MessageKind,
-    /// A return by name needs two searches. Without this limit, all first ones would precede any second.
+    /// A return by name, or an enquiry by `TxId`, can need two searches. Without this limit, all first ones would precede any second.
     pub selection_permits: Semaphore,
     bytes: Bytes,
     received_at: Instant,
@@ -77,6 +77,11 @@ impl MessageRun {
             Instruction::Followup(followup) => Box::pin(self.run_followup(*followup)).await.map(Ok),
             Instruction::Reject(invalid) => Ok(Err(invalid)),
         }
+    }
+
+    /// Returns whether [`Self::wait_for_current_replicas`] would return at once.
+    pub fn has_current_replicas(&self) -> bool {
+        self.received_at.elapsed() >= MAX_STALENESS
     }
 
     /// Returns the time from which correct replicas know every receipt that the hub knew of.

@@ -16,7 +16,7 @@ use super::record::Record;
 use super::references::{
     TransactionIds, check_spelling, has_derived_reference, list_possible_references, read_ids,
 };
-use super::returns::ReturnInstruction;
+use super::returns::{ReturnInstruction, find_payer_bank};
 use super::status_report::{ReportedMessage, TransactionStatus};
 use super::terms::{convert_return_terms, find_stated_date, has_zone_fault};
 use super::xml_reader::MessageReader;
@@ -81,16 +81,13 @@ impl InvalidTransaction {
 }
 
 impl Instruction {
-    /// Returns the input, the original and the content tag of a return without `RtrId`, unless it is malformed.
+    /// Returns the input, the original and the content tag of a return without `RtrId`, valid or not.
     fn get_derivation_parts(&mut self) -> Option<(&mut DerivationInput, &Original, ContentTag)> {
         match self {
             Self::Return(own) => own.get_derivation_parts(),
-            Self::Reject(InvalidTransaction {
-                rows,
-                needs_record: true,
-                derived_return: Some(own),
-                ..
-            }) => Some((&mut own.input, &own.original, rows.first()?.terms.content_tag?)),
+            Self::Reject(InvalidTransaction { rows, derived_return: Some(own), .. }) => {
+                Some((&mut own.input, &own.original, rows.first()?.terms.content_tag?))
+            }
             _ => None,
         }
     }
@@ -159,14 +156,17 @@ fn create_rejection(error: &anyhow::Error) -> Instruction {
 /// movement. Between returns with different content, only the ledger's claim can decide.
 fn separate_returns(instructions: &mut [Instruction]) {
     let mut keys = HashSet::new();
-    for instruction in instructions.iter_mut() {
+    // A malformed return moves nothing, so it must not displace a later valid one.
+    let (malformed, others): (Vec<_>, Vec<_>) = (instructions.iter_mut())
+        .partition(|own| matches!(own, Instruction::Reject(invalid) if !invalid.needs_record));
+    for instruction in others.into_iter().chain(malformed) {
         let Some((_, original, content_tag)) = instruction.get_derivation_parts() else { continue };
         // The tag covers the agents and the position, but not the spaces inside an id.
         let name =
             original.list_references().into_iter().next().filter(|_| original.position.is_none());
         if !keys.insert((name, content_tag.digest)) {
             let message =
-                "an earlier transaction of the message returns the same credit; give each an RtrId";
+                "another transaction of the message returns the same credit; give each an RtrId";
             *instruction = create_rejection(&Fault::new(DUPLICATE, message).into());
         }
     }
@@ -299,7 +299,9 @@ impl DeliveryReader<'_> {
             let input = DerivationInput::parse_record(kind, header, record).ok()??;
             let original =
                 Original::parse_record(record, "OrgnlClrSysRef", self.rules.currency).ok()?;
-            Some(DerivedReturn { input, original }.into())
+            let payer_bank = find_payer_bank(header, record, self.account_map)
+                .filter(|&own| !needs_record && own != self.bank);
+            Some(DerivedReturn { input, original, payer_bank }.into())
         };
         let derived_return = has_derived_reference.then(parse_derived_return).flatten();
         Instruction::Reject(InvalidTransaction {

@@ -47,6 +47,8 @@ pub struct DerivedReturn {
     pub input: DerivationInput,
     /// It has no banks.
     pub original: Original,
+    /// The bank whose credits are searched first, if a malformed return names one.
+    pub payer_bank: Option<BankId>,
 }
 
 impl DerivationInput {

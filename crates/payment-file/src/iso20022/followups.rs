@@ -329,7 +329,10 @@ impl<'a> FollowupReader<'a> {
                 )
             )),
         };
-        let (original, kinds) = (self.parse_credit(record)?, self.groups.list_kinds(record));
+        let (mut original, kinds) = (self.parse_credit(record)?, self.groups.list_kinds(record));
+        if reason.is_none() {
+            original.set_origin(None, &self.groups.get_accepted_ids(record), &self.rules.time_zone);
+        }
         // A hub may also report on a return or a recall, whose id a reservation can have.
         if kinds.iter().any(|own| !own.is_transfer())
             && (original.has_reusable_name() || !kinds.iter().any(|own| own.is_transfer()))

@@ -231,8 +231,27 @@ impl Original {
         if let Some(Agent::UnmappedBic(bic)) = &self.agents[0] { Some(bic) } else { None }
     }
 
-    fn has_unknown_agent(&self) -> bool {
+    pub fn has_unknown_agent(&self) -> bool {
         self.unknown_agents != [None, None]
+    }
+
+    pub fn without_unknown_agents(&self) -> Self {
+        Self { unknown_agents: [None, None], ..self.clone() }
+    }
+
+    /// Fails if the message of `receipt` lacks a stated agent that is not in the directory.
+    pub fn check_unknown_agents(&self, receipt: Option<&Receipt>) -> Result<()> {
+        let Some(receipt) = receipt.filter(|_| self.has_unknown_agent()) else { return Ok(()) };
+        let document = parse_document(receipt);
+        for (side, agent) in self.unknown_agents.iter().enumerate() {
+            let is_confirmed =
+                |agent| document.as_ref().is_some_and(|own| own.has_agent(side, agent));
+            ensure!(
+                agent.as_ref().is_none_or(is_confirmed),
+                "OrgnlTxRef has an agent that is neither in the directory nor in its message"
+            );
+        }
+        Ok(())
     }
 
     /// Returns whether only the message of a payment tells it from another day's with its `TxId`.
@@ -372,16 +391,8 @@ impl Original {
             ))?;
         }
         let reference = operation.get_reference().map_or("", Reference::as_str);
-        let document = receipt.and_then(parse_document);
-        for (side, agent) in self.unknown_agents.iter().enumerate().filter(|_| receipt.is_some()) {
-            let is_confirmed =
-                |agent| document.as_ref().is_some_and(|own| own.has_agent(side, agent));
-            ensure!(
-                agent.as_ref().is_none_or(is_confirmed),
-                "OrgnlTxRef has an agent that is neither in the directory nor in its message"
-            );
-        }
-        let Some(document) = document else {
+        self.check_unknown_agents(receipt)?;
+        let Some(document) = receipt.and_then(parse_document) else {
             if self.get_transaction_id().is_some_and(|id| !is_same_id(id, reference)) {
                 ensure!(
                     !self.may_name_return || receipt.is_none(),

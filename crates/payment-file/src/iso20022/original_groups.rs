@@ -15,6 +15,8 @@ pub(super) struct OriginalGroups {
     /// By `OrgnlMsgId`, with and without `OrgnlCreDtTm`. It is `None` if two different groups have the key.
     indexes: HashMap<(String, Option<String>), Option<usize>>,
     message_ids: MessageIds,
+    /// Those of the groups without `GrpSts` `RJCT`.
+    unrejected_ids: MessageIds,
     /// Each occurs once.
     kinds: Vec<MessageKind>,
     rejected_count: usize,
@@ -47,6 +49,9 @@ impl OriginalGroups {
             find_text(record, "OrgnlCreDtTm"),
         );
         Arc::make_mut(&mut self.message_ids).insert(normalize_message_id(&id));
+        if !has_rejection(record) {
+            Arc::make_mut(&mut self.unrejected_ids).insert(normalize_message_id(&id));
+        }
         let kind = find_text(record, "OrgnlMsgNmId").and_then(|own| parse_kind(&own));
         self.kinds.extend(kind.filter(|own| !self.kinds.contains(own)));
         self.rejected_count += usize::from(has_rejection(record));
@@ -75,6 +80,14 @@ impl OriginalGroups {
         match find_text(transaction, "OrgnlGrpInf/OrgnlMsgId") {
             Some(id) => Arc::new([normalize_message_id(&id)].into()),
             None => self.message_ids.clone(),
+        }
+    }
+
+    /// Like [`Self::get_message_ids`], for an acceptance, which belongs to no rejected group.
+    pub fn get_accepted_ids(&self, transaction: &Record) -> MessageIds {
+        match find_text(transaction, "OrgnlGrpInf/OrgnlMsgId") {
+            Some(_) => self.get_message_ids(transaction),
+            None => self.unrejected_ids.clone(),
         }
     }
 

@@ -13,7 +13,7 @@ use wulan_types::{
     PaymentStatus, PaymentTerms, Receipt, Reference, ReferencedTransfer, Refusal, ReturnOrder,
 };
 
-use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent};
+use super::agents::{Agent, INSTRUCTION_AGENTS, find_agent, find_agent_account};
 use super::content::format_remittance;
 use super::derivation::separate_equal_returns;
 use super::fault::{Fault, UNKNOWN_AGENT, WithCode};
@@ -53,6 +53,18 @@ pub struct ReturnInstruction {
     document: Option<Box<str>>,
     attributes: Option<Box<Attributes>>,
     end_to_end_id: String,
+}
+
+/// Returns the bank that a return names as the payer of its credit, without validating the return.
+pub(super) fn find_payer_bank(
+    header: &Record,
+    record: &Record,
+    account_map: &AccountMap,
+) -> Option<BankId> {
+    let paths = [INSTRUCTION_AGENTS[1], ORIGINAL_AGENTS[1]];
+    let account =
+        [record, header].into_iter().find_map(|own| find_agent_account(own, &paths, account_map));
+    account.map(|own| own.bank)
 }
 
 impl ReturnInstruction {
@@ -129,7 +141,7 @@ impl ReturnInstruction {
     pub fn create_derived_return(&self) -> Option<Box<DerivedReturn>> {
         let (input, mut original) = (self.derivation_input.clone()?, self.original.clone());
         (original.payer_bank, original.payee_bank) = (None, None);
-        Some(DerivedReturn { input, original }.into())
+        Some(DerivedReturn { input, original, payer_bank: None }.into())
     }
 
     /// Returns the row that records this return as rejected.
