@@ -8,5 +8,5 @@
 - **The same mistake (B4110):** An enquiry by a reused `TxId` could get the earlier payment's final status. One about a debit, and a recall, now read at that height too.
   One about a credit that is older than 30 s searches again after 5 s, like a return.
 - **Cost:** A message with a `TxId` or an `RtrId` as a reference first waits for one more ordered request, which about doubles its latency. Concurrent messages of a gateway share that request.
-  A file takes one request and a second lookup. An enquiry about a debit by `TxId` needs a cluster that orders requests. We measured none of these. Payments with a UETR are unaffected.
+  A file takes one request and a second lookup. An enquiry about a debit by `TxId` takes 5 s while the cluster orders no request ([B5202](b5202-enquiry-at-a-full-quota.md)). We measured none of these. Payments with a UETR are unaffected.
 - **Test:** `test_a_lagging_status_pays_no_other_spelling`, `test_an_enquiry_by_a_transaction_id_takes_no_lagging_status` and `test_an_enquiry_waits_for_a_later_credit_with_the_same_id`. Each fails without the fix.

@@ -273,7 +273,7 @@ impl MessageRun {
         };
         // A replica that lags may still show an earlier payment with that `TxId`.
         let height = match original.has_reusable_name() {
-            true => self.ledger.read_current_height().await?,
+            true => self.wait_for_current_height().await,
             false => 0,
         };
         let statuses = self

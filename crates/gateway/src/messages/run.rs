@@ -7,12 +7,13 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{OnceCell, Semaphore};
-use tokio::time::sleep_until;
+use tokio::time::{sleep_until, timeout_at};
 use wulan_payment_file::MessageTimes;
 use wulan_payment_file::iso20022::{
     DeliveryHeader, Instruction, InvalidTransaction, MAX_STALENESS, MessageKind, StatusCode,
     TransactionStatus,
 };
+use wulan_types::Height;
 
 use super::MessageService;
 use super::ledger::MessageLedger;
@@ -32,6 +33,7 @@ pub(super) struct MessageRun {
     pub selection_permits: Semaphore,
     bytes: Bytes,
     received_at: Instant,
+    current_height: OnceCell<Height>,
     /// By transaction, under settings that reflect every change from before `received_at`.
     current_instructions: OnceCell<Mutex<Vec<Option<Instruction>>>>,
 }
@@ -53,6 +55,7 @@ impl MessageRun {
             selection_permits: Semaphore::new(MAX_SELECTIONS),
             bytes,
             received_at,
+            current_height: OnceCell::new(),
             current_instructions,
         }
     }
@@ -89,6 +92,20 @@ impl MessageRun {
         let min_time = self.received_at + MAX_STALENESS;
         sleep_until(min_time.into()).await;
         min_time
+    }
+
+    /// Like [`MessageLedger::read_current_height`]. If the cluster orders no read, as at a full quota,
+    /// it waits until a correct replica's answer is current at any height.
+    pub async fn wait_for_current_height(&self) -> Height {
+        let read_height = async || {
+            let deadline = (self.received_at + MAX_STALENESS).into();
+            if let Ok(Ok(height)) = timeout_at(deadline, self.ledger.read_current_height()).await {
+                return height;
+            }
+            self.wait_for_current_replicas().await;
+            0
+        };
+        *self.current_height.get_or_init(read_height).await
     }
 
     async fn take_current_instruction(&self, index: usize) -> Result<Instruction> {
