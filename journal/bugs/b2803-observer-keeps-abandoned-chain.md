@@ -13,6 +13,6 @@ The observer does not delete the blocks, because they may be the only record of 
 
 **Cost.** One small request for each link. An observer refuses reads for a round trip after the members' restart, until f + 1 of them have its height, and for 2 s after a start without links. The members answer meanwhile.
 
-**What remains.** An observer that reaches at most f members, or is stopped, cannot learn of the continuation. One that 0.5.0 has already moved to the new chain keeps its old blocks, since only its latest header is compared.
+**What remains.** An observer that reaches at most f members, or is stopped, cannot learn of the continuation. One that 0.5.0 has already moved to the new chain keeps its old blocks, since only its latest header is compared. One member could do the same, until [B5001](b5001-one-member-moves-observer.md).
 
 **Tests.** `test_observer_of_an_abandoned_chain_stops_and_supplies_no_block` fails without the fix, and the finder's script passes. `blocks_that_contradict_the_id_of_their_segment_are_not_served` is expected to fail, and has the state that 0.5.0 leaves.

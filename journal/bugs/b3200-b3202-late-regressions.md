@@ -23,6 +23,6 @@
 - **Cause.** Since B3001's fix, a proven loss recorded no restoration. But it shows only that the chain went on beyond the copy, not up to the archive's end.
 - **Fix.** After every start, the replica records the height and time of the first block that is newer than that start. Ledger time never decreases, so an archived block that is higher and older proves a fork. That needs no detection of the copy, so it also covers [B1050](b1050-abandoned-chain-is-attested.md)'s restored volumes. It cannot dispute a correct archive, so B3001 stays fixed.
 - **Rejected.** Keeping the digests of pruned segments: the file would grow for ever, and a short abandoned chain may contain no end of a new segment.
-- **Cost.** 24 bytes and one synced file for each start. The dispute begins at the copy's height, so an older copy also withholds real blocks until a peer proves them.
-- **What remains.** The archive must end above the recorded block. A member that returns after the new chain has passed that end, and skips the first new blocks by a snapshot, has no such evidence.
+- **Cost.** 25 bytes and one synced file for each start. The dispute begins at the copy's height, so an older copy also withholds real blocks until a peer proves them.
+- **What remains.** The archive must end above the recorded block. A member that returns after the new chain has passed that end, and skips the first new blocks by a snapshot, has no such evidence. A hold hid the evidence too, until [B5002](b5002-hold-hides-abandoned-blocks.md).
 - **Tests.** `test_search_ignores_an_abandoned_chain_whose_heights_are_pruned` with `one older` and `volumes`, which fail without the fix, and `stopped_archive_is_disputed_only_if_it_has_an_old_block_that_the_ledger_lacked`. The finder's script passes, also with `late`.

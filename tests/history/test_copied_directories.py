@@ -129,6 +129,57 @@ def test_search_ignores_an_abandoned_chain_whose_heights_are_pruned(tmp_path, co
         assert cluster.run_command(3, *search).returncode == 5
 
 
+def test_search_ignores_an_abandoned_chain_that_the_blocks_of_a_hold_outnumber(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_replicas(cluster.members)
+        cluster.pay_transfers(3, 1, 1, 100)
+        cluster.stop_replicas(cluster.members, signal.SIGTERM)
+        copy_directories(cluster, cluster.members)
+        copied_at = time.monotonic()
+        cluster.start_replicas(cluster.members)
+        cluster.start_archives([3])
+        cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 3)
+        [abandoned] = cluster.payments[0]
+        cluster.stop_members(cluster.members, signal.SIGTERM)
+        paths = cluster.get_home(3).glob("archive/**/*.blocks")
+        archive_end = max(int(own.name[13:25]) for own in paths)
+        restore_directories(cluster, cluster.members)
+        for home in map(cluster.get_home, cluster.members):
+            (home / "data" / "origin").unlink(missing_ok=True)
+        # After a jump of over 60 s, ledger time stays until a request confirms it.
+        time.sleep(max(0, copied_at + 62 - time.monotonic()))
+        cluster.spawn_replicas(cluster.members)
+        cluster.wait_until(
+            "the new chain is longer",
+            lambda: cluster.get_status(3).get("certified_height", 0) > archive_end,
+        )
+        cluster.stop_replicas([3], signal.SIGTERM)
+        cluster.start_replicas([3])
+        cluster.pay_transfers(2, 3, 1, 100)
+        cluster.start_pruning("--waive-archives")
+        cluster.wait_for_pruning(1 << archive_end.bit_length())
+        search = ("find-payment", "--bank", 0, "--reference", abandoned)
+        assert cluster.run_command(3, *search).returncode == 5
+
+
+def test_search_needs_no_archived_file_of_blocks_that_the_data_directory_has(tmp_path):
+    with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
+        cluster.start_members(cluster.members)
+        height = cluster.pay_transfers(0, 1, 1, 100)
+        [reference] = cluster.payments[0]
+        cluster.wait_for_archive(height, 0)
+        cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 0)
+        cluster.stop_members(cluster.members, signal.SIGTERM)
+        paths = sorted(cluster.get_home(0).glob("archive/segments/*/*.blocks"))
+        assert len(paths) > 1
+        for path in paths:
+            # Unlike a mode, this also makes the reads of root fail.
+            saved = path.rename(tmp_path / "saved")
+            path.symlink_to(path.name)
+            cluster.expect_exit(0, 0, "find-payment", "--bank", 0, "--reference", reference)
+            saved.replace(path)
+
+
 def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it(tmp_path):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         cluster.start_replicas(cluster.members)

@@ -2,6 +2,7 @@
 
 import json
 import signal
+import time
 
 import pytest
 
@@ -22,8 +23,9 @@ def register_observer(cluster):
     cluster.submit_proposal("add-node", home / "node.json")
 
 
-@pytest.mark.parametrize("is_running", [True, False])
-def test_observer_of_an_abandoned_chain_stops_and_supplies_no_block(tmp_path, is_running):
+@pytest.mark.parametrize("case", ["running", "stopped", "one member first"])
+def test_observer_of_an_abandoned_chain_stops_and_supplies_no_block(tmp_path, case):
+    is_running = case == "running"
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         home = cluster.get_home(OBSERVER)
 
@@ -58,7 +60,18 @@ def test_observer_of_an_abandoned_chain_stops_and_supplies_no_block(tmp_path, is
                     "the new chain is longer",
                     lambda: cluster.get_status(0)["certified_height"] > end_height,
                 )
+                late_members = [1, 2, 3] if case == "one member first" else []
+                if late_members:
+                    cluster.pay_until(
+                        "a snapshot is far above the observer",
+                        lambda: cluster.get_status(0)["snapshot_height"] > end_height + 300,
+                    )
+                cluster.stop_replicas(late_members, signal.SIGTERM)
                 observer = cluster.spawn_process(OBSERVER, "start")
+                if late_members:
+                    # A faulty observer installs the snapshot of member 0 in this time.
+                    time.sleep(8)
+                    cluster.start_replicas(late_members)
             options = ("--all", "--observer", home / "node.json")
             pages = cluster.run_command(1, "feed", 1, *options).stdout.splitlines()
             references = {

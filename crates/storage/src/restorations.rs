@@ -15,12 +15,14 @@ use crate::{Storage, StorageError};
 /// from before `unix_time`, its blocks above `height` may be abandoned.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Restoration {
-    /// The data directory's last certified block at the start.
+    /// The data directory's last certified block at the start, or its first with `repeated_time` if that is lower.
     pub height: Height,
-    /// The ledger has no later block from before `unix_time`. It is at least `height`.
+    /// The ledger has no later block from before `unix_time`, except with `repeated_time`. It is at least `height`.
     pub ledger_height: Height,
     /// In microseconds since the Unix epoch.
     pub unix_time: Micros,
+    /// The time that the ledger kept until `unix_time`. Only archived blocks after it show a fork.
+    pub repeated_time: Option<Micros>,
 }
 
 /// Lists them by ascending height. A malformed file has none.
@@ -44,10 +46,10 @@ impl Storage {
     pub fn record_restoration(&self, restoration: Restoration) -> io::Result<()> {
         let _guard = self.restorations_lock.lock();
         let mut restorations = read_restorations(&self.layout)?;
-        let get_heights = |own: &Restoration| (own.height, own.ledger_height);
-        restorations.retain(|own| get_heights(own) != get_heights(&restoration));
+        let get_key = |own: &Restoration| (own.height, own.ledger_height, own.repeated_time);
+        restorations.retain(|own| get_key(own) != get_key(&restoration));
         restorations.push(restoration);
-        restorations.sort_by_key(get_heights);
+        restorations.sort_by_key(get_key);
         let path = self.layout.get_restorations_path();
         self.layout.file_system.replace_file(&path, &encode(&restorations))
     }

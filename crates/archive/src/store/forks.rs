@@ -17,6 +17,8 @@ use crate::{ArchiveReader, ArchiveStore, HeightSet, Heights, SegmentCatalog};
 
 /// They mostly wait for reads.
 const THREAD_COUNT: usize = 16;
+/// More read errors in a search for a newer segment suggest that the whole location is down.
+const MAX_UNREADABLE_FOOTERS: usize = 4;
 
 impl ArchiveStore {
     /// Returns a view in which [`SegmentCatalog::find_segment`] skips the segments with one of `heights`.
@@ -66,22 +68,39 @@ impl ArchiveStore {
         comparable: &Heights,
     ) -> Result<Option<Heights>, ReadError> {
         let mut disputed = None;
-        for restoration in restorations.iter().rev() {
+        'records: for restoration in restorations.iter().rev() {
             let (mut last_height, mut has_old_block) = (restoration.ledger_height, false);
+            let mut errors = Vec::new();
             while let Some(segment) = (self.find_segment(last_height + 1))
                 .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
             {
                 let reader = SegmentReader::new(self.open_source(segment), cluster_id, segment);
-                match allow_loss(reader.read_description(SegmentFile::Blocks))? {
-                    // The archive has then also grown since every earlier start.
-                    Some(footer) if footer.last_time >= restoration.unix_time => {
+                match allow_loss(reader.read_description(SegmentFile::Blocks)) {
+                    Ok(Some(footer)) if footer.last_time >= restoration.unix_time => {
+                        // A skipped interval may have ended before its start.
+                        if restoration.repeated_time.is_some() {
+                            continue 'records;
+                        }
+                        // The archive has then also grown since every earlier start.
                         return Ok(disputed);
                     }
-                    footer => has_old_block |= footer.is_some(),
+                    Ok(footer) => {
+                        has_old_block |= footer
+                            .is_some_and(|own| Some(own.last_time) > restoration.repeated_time)
+                    }
+                    Err(error) if errors.len() < MAX_UNREADABLE_FOOTERS => errors.push(error),
+                    Err(error) => return Err(error),
                 }
                 last_height = segment.last_height;
             }
-            if has_old_block && !comparable.contains(&last_height) {
+            if comparable.contains(&last_height) {
+                continue;
+            }
+            // Only here does the result depend on an unreadable footer.
+            if let Some(error) = errors.pop() {
+                return Err(error);
+            }
+            if has_old_block {
                 disputed = Some(restoration.height + 1..=last_height);
             }
         }

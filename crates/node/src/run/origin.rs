@@ -4,6 +4,7 @@
 //! every second, so a copy also differs if it is written over the existing file. A snapshot of the
 //! volume keeps birth times, and only `marker_file` detects its rollback.
 
+use std::collections::BTreeSet;
 use std::fs::Metadata;
 use std::io;
 use std::path::Path;
@@ -82,6 +83,24 @@ fn record_restoration(storage: &Storage, restoration: Restoration) {
     }
 }
 
+/// During a hold, new blocks keep the old ledger time, and may outnumber the abandoned ones. If
+/// several blocks have the time of block `height`, returns the interval that the ledger then skipped.
+fn find_skipped_time(storage: &Storage, start: Restoration, height: Height) -> Option<Restoration> {
+    let read_time = |height: Height| {
+        let block = storage.find_next_block(height.max(*storage.get_heights().start())).ok()??;
+        (block.0 == height).then_some(block.1)
+    };
+    let time = read_time(height)?;
+    let (first_height, last_height) = storage.find_heights(time..=time).ok()?.into_inner();
+    let next_time = read_time(last_height + 1).filter(|&own| own > time)?;
+    (first_height < last_height && read_time(last_height)? == time).then_some(Restoration {
+        height: first_height.min(start.height),
+        ledger_height: first_height,
+        unix_time: next_time,
+        repeated_time: Some(time),
+    })
+}
+
 /// Waits for the first block from after the `start`, and records it. Ledger time never decreases,
 /// so an archived block that is both higher and older shows a continuation from old copies.
 fn record_first_new_block(storage: &Storage, start: Restoration) {
@@ -94,6 +113,11 @@ fn record_first_new_block(storage: &Storage, start: Restoration) {
             let heights = storage.find_heights(start.unix_time..=Micros::MAX).ok();
             let first = heights.and_then(|own| find_new_block(*own.start()));
             let (height, unix_time) = first.unwrap_or(latest);
+            for old_height in BTreeSet::from([start.height, height - 1]) {
+                if let Some(restoration) = find_skipped_time(storage, start, old_height) {
+                    record_restoration(storage, restoration);
+                }
+            }
             let restoration = Restoration { ledger_height: height - 1, unix_time, ..start };
             return record_restoration(storage, restoration);
         }
@@ -113,7 +137,12 @@ pub(super) fn check_origin(data_directory: &Path, status: Arc<StatusSource>) -> 
         );
     }
     let height = *status.storage.get_heights().end();
-    let start = Restoration { height, ledger_height: height, unix_time: get_unix_time() };
+    let start = Restoration {
+        height,
+        ledger_height: height,
+        unix_time: get_unix_time(),
+        repeated_time: None,
+    };
     let storage = status.storage.clone();
     spawn_thread("first-block", move || record_first_new_block(&storage, start))?;
     spawn_thread("origin", move || {

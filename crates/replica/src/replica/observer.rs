@@ -46,7 +46,7 @@ impl Replica {
         let has_backlog = self.advance_pipeline();
         self.set_backlog(has_backlog);
         self.update_lag();
-        if !self.chain_check.is_unconfirmed {
+        if self.chain_check.may_download {
             self.catch_up();
         }
         self.advance_history();

@@ -50,12 +50,20 @@ pub(crate) struct ChainCheck {
     is_abandoned: bool,
     /// Whether the own blocks may be abandoned, so that the observer neither serves nor extends them.
     pub is_unconfirmed: bool,
+    /// One member's snapshot would move the observer above the fork, where later links compare.
+    pub may_download: bool,
 }
 
 impl ChainCheck {
     pub fn new(member_count: usize) -> Self {
         let peers = vec![PeerCheck::default(); member_count];
-        Self { peers, started_at: None, is_abandoned: false, is_unconfirmed: true }
+        Self {
+            peers,
+            started_at: None,
+            is_abandoned: false,
+            is_unconfirmed: true,
+            may_download: false,
+        }
     }
 
     /// A member changes its chain only in a restart.
@@ -97,6 +105,8 @@ impl ChainCheck {
             context.now < *self.started_at.get_or_insert(context.now) + CONNECTION_TIMEOUT;
         self.is_unconfirmed = self.is_abandoned
             || (consistent_count < threshold && (other_count >= threshold || is_connecting));
+        self.may_download =
+            !self.is_unconfirmed && (consistent_count >= threshold || other_count == 0);
     }
 
     pub fn handle_response(

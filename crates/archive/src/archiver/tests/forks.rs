@@ -259,7 +259,7 @@ fn stopped_archive_supplies_no_block_between_a_restored_copy_and_its_start() {
     {
         let archive = create_stopped_archive(&chains, 9);
         archive.member.history.lock().restorations =
-            vec![Restoration { height, ledger_height: height, unix_time }];
+            vec![Restoration { height, ledger_height: height, unix_time, repeated_time: None }];
         assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
         let reader = archive.start_process();
         assert!(ALL_HEIGHTS.filter(|&own| reader.read_block(own).is_ok()).eq(1..=last_height));
@@ -274,7 +274,31 @@ fn stopped_archive_is_disputed_only_if_it_has_an_old_block_that_the_ledger_lacke
     for (ledger_height, last_height) in [(4, 0), (6, 6)] {
         let archive = create_stopped_archive(&chains, 9);
         archive.member.history.lock().restorations =
-            vec![Restoration { height: 1, ledger_height, unix_time }];
+            vec![Restoration { height: 1, ledger_height, unix_time, repeated_time: None }];
+        assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
+    }
+}
+
+/// B5002. The ledger has kept one time from block 4 on, and the archive ends at block 6.
+#[test]
+fn stopped_archive_is_disputed_only_if_it_has_a_time_that_the_ledger_skipped() {
+    let chains = create_chains(5);
+    let last_time = chains[0].get_header(6).ledger_time;
+    let create_record = |repeated_time, unix_time| Restoration {
+        height: 4,
+        ledger_height: 4,
+        unix_time,
+        repeated_time,
+    };
+    let earlier_interval = create_record(Some(last_time - 1), last_time);
+    for (restorations, last_height) in [
+        (vec![create_record(Some(last_time - 1), last_time + 1)], 3),
+        (vec![create_record(Some(last_time), last_time + 1)], 6),
+        (vec![earlier_interval], 6),
+        (vec![create_record(None, last_time + 1), earlier_interval], 3),
+    ] {
+        let archive = create_stopped_archive(&chains, 9);
+        archive.member.history.lock().restorations = restorations;
         assert!(archive.list_offline_heights(&chains[0]).into_iter().eq(1..=last_height));
     }
 }
@@ -284,7 +308,7 @@ fn blocks_above_a_restored_copy_are_valid_again_once_a_peer_links_them_to_the_le
     let [real, _] = &create_chains(5);
     let archive = create_stopped_archive(&[real.clone(), real.clone()], 9);
     archive.member.history.lock().restorations =
-        vec![Restoration { height: 1, ledger_height: 1, unix_time: u64::MAX }];
+        vec![Restoration { height: 1, ledger_height: 1, unix_time: u64::MAX, repeated_time: None }];
     archive.archiver.compare_with_ledger(&archive.member.open_history().unwrap());
     assert!(archive.archiver.confirm_chain(&(4..=6)).is_err());
     let peers = [1, 2].map(|id| real.create_full_archive(id));
