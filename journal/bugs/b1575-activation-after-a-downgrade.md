@@ -16,5 +16,8 @@ A replica now refuses an activation as `busy` while only the outdated common ver
 **Still open.** A replica of 0.5.0 admits the proposal, also from a terminal that fails over to it, and rules version 5 then fix its outcome. No replica of 0.6.0 can stop that:
 to withhold its acknowledgement would stop that member's whole lane, and to reject the entry would fork from 0.5.0.
 
+So does a replica of 0.6.0 that has yet to execute the member's return (B5102, found by a model that tested this fix and had not written it). With 200 ms of delay towards that replica, the member exited in 3 of 4 attempts.
+A check at admission always leaves that interval, and no further fix was tried.
+
 **Test.** `an_activation_is_not_ordered_in_the_epoch_in_which_its_command_starts`, and `replica_orders_no_activation_before_the_epoch_of_a_downgrade_has_ended`, which fails without the refusal.
 `unforced_proposal_in_the_epoch_of_a_downgrade_stops_no_member` bypasses the admission, and is expected to fail.

@@ -307,27 +307,27 @@ fn find_first_condition<T>(conditions: impl IntoIterator<Item = (bool, T)>) -> O
 }
 
 /// Returns each member's clock minus the median clock, or `None` if the member is unresponsive.
+/// Of the values that the links' unknown one-way delays permit, it is the closest to 0.
 pub(crate) fn compute_clock_offsets(context: &Context, now: Micros) -> Vec<Option<i64>> {
-    let get_offset = |id| {
-        let offset = context.peers.get_peer(id).clock_offset_us;
-        let own_offset = context.environment.clock_offset_us;
-        let is_own = id == context.keyring.own_id;
-        if is_own {
-            Some(own_offset)
-        } else {
-            // A peer's clock looks slow by the link's delay, and the own one does not.
-            let link = context.environment.links.get(usize::from(id));
-            let delay = link.map_or(0, |link| link.round_trip_us / 2).min(MAX_LINK_DELAY);
-            let offset = offset.filter(|_| !is_unresponsive(context, now, id));
-            offset.map(|offset| offset.saturating_add_unsigned(delay))
+    let get_bounds = |id| {
+        if id == context.keyring.own_id {
+            return Some([context.environment.clock_offset_us; 2]);
         }
+        // A peer's clock looks slow by the delay from it, which is at most the round trip.
+        let link = context.environment.links.get(usize::from(id));
+        let max_delay = link.map_or(0, |link| link.round_trip_us).min(MAX_LINK_DELAY);
+        let offset = context.peers.get_peer(id).clock_offset_us;
+        let offset = offset.filter(|_| !is_unresponsive(context, now, id))?;
+        Some([offset, offset.saturating_add_unsigned(max_delay)])
     };
-    let offsets: Vec<_> = context.get_committee().get_ids().map(get_offset).collect();
-    let mut known: Vec<_> = offsets.iter().flatten().copied().collect();
-    if known.is_empty() {
-        return offsets;
-    }
-    let middle = (known.len() - 1) / 2;
-    let median = *known.select_nth_unstable(middle).1;
-    offsets.iter().map(|offset| offset.map(|offset| offset.saturating_sub(median))).collect()
+    let bounds: Vec<_> = context.get_committee().get_ids().map(get_bounds).collect();
+    let [min_median, max_median] = [0, 1].map(|index| {
+        let mut known: Vec<_> = bounds.iter().flatten().map(|own| own[index]).collect();
+        known.sort_unstable();
+        known.get(known.len().saturating_sub(1) / 2).copied().unwrap_or(0)
+    });
+    let subtract_median = |[min, max]: [i64; 2]| {
+        min.saturating_sub(max_median).max(0).min(max.saturating_sub(min_median))
+    };
+    bounds.into_iter().map(|own| own.map(subtract_median)).collect()
 }

@@ -109,8 +109,14 @@ fn link_delay_does_not_make_the_own_permitted_clock_skewed() {
         .map(|(replica, offset_us)| DisruptionKind::ClockSkew { replica, offset_us });
     let mut plan = create_faulty_plan(skews);
     plan.scenario.phases[0].rtt_ms = 200.0;
-    for status in collect_statuses(&plan, |_| {}) {
-        check_status(&status, None, 1, [Healthy; 4]);
+    // With the second value, one direction has almost all of the measured round trip.
+    for extra_delay in [0, 90 * MILLISECOND] {
+        let delay_messages = |transit: &mut Transit| {
+            transit.delay = Some(if transit.from == 0 { 0 } else { extra_delay })
+        };
+        for status in collect_statuses(&plan, delay_messages) {
+            check_status(&status, None, 1, [Healthy; 4]);
+        }
     }
 }
 
