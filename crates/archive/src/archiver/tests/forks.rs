@@ -282,8 +282,12 @@ fn stopped_archive_is_disputed_only_if_it_has_an_old_block_that_the_ledger_lacke
 /// B5002. The ledger has kept one time from block 4 on, and the archive ends at block 6.
 #[test]
 fn stopped_archive_is_disputed_only_if_it_has_a_time_that_the_ledger_skipped() {
-    let chains = create_chains(5);
-    let last_time = chains[0].get_header(6).ledger_time;
+    let last_time = 100;
+    let chains = create_chains(5).map(|chain| {
+        chain
+            .rewrite_blocks(ALL_HEIGHTS, |own| own.header.ledger_time = last_time)
+            .add_commitments()
+    });
     let create_record = |repeated_time, unix_time| Restoration {
         height: 4,
         ledger_height: 4,
