@@ -14,6 +14,6 @@
 
 Each test fails without its fix.
 
-- **Cost:** B4904 reads one more receipt for such an enquiry. A large enquiry by `TxId` about old credits makes little progress in its first 5 s.
+- **Cost:** B4904 reads one more receipt for such an enquiry. A large enquiry by `TxId` about old credits makes little progress in its first 5 s: the script of B4906 got about 1,500 of its 4,000 statuses in each of two deliveries, with a debug build on a loaded machine.
 - **Limits:** The 300 returns of B4907 take 3.5 s, and took 1.4 s before B4202. Thousands of them, or hundreds whose credit does not exist, can still exceed the time of a message and get `PDNG`. To skip the search would restore B4202's false `RJCT`.
 - **Unchanged:** Group ids are compared only beside a `TxId` without a date. So an acceptance with a UETR, a position or a date counts if any group can be its own and is not rejected.
