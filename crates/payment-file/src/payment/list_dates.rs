@@ -147,7 +147,7 @@ pub(super) async fn read_id_records(
     Ok(records)
 }
 
-/// Returns the latest other date on which the id of a new list has paid or rejected its first row.
+/// Returns the latest other date on which the id of `list` has paid or rejected its first row.
 /// A derived reference omits the date, so the retained history shows it after the records have expired.
 pub(super) async fn find_expired_date(
     ledger: &impl Ledger,

@@ -78,7 +78,7 @@ pub struct Plan {
     declaration: Option<ListDeclaration>,
     pub(crate) declared_at: Option<EntryPosition>,
     pub(crate) payment_claim: PaymentClaim,
-    /// That of an expired list with the id and the first row of this new one.
+    /// That of an expired list with the id and the first row of this one.
     pub(crate) expired_date: Option<Date>,
     row_claims: Option<RowClaims>,
     /// The highest block with a rejection in `results`. Other replicas may lack it.
@@ -227,6 +227,10 @@ impl Plan {
             self.row_claims =
                 check_other_dates(ledger, (list, identity), &statuses, declared_at, repeated_lists)
                     .await?;
+            // A declared list without a verdict may have been interrupted before its checks ended.
+            if declaration.is_some() || !statuses.iter().any(has_own_record) {
+                self.expired_date = find_expired_date(ledger, list, identity).await;
+            }
         }
         let rejections =
             statuses.iter().filter(|own| matches!(own, PaymentStatus::Rejected { .. }));
@@ -246,9 +250,6 @@ impl Plan {
         check_new_transactions(ledger, list, &mut results).await?;
         if let (Source::Csv(identity), Some(_)) = (&list.source, &declaration) {
             self.payment_claim = read_payment_claim(ledger, list, identity).await?;
-            if results.first().is_some_and(|own| own.status == RowStatus::NotSent) {
-                self.expired_date = find_expired_date(ledger, list, identity).await;
-            }
         }
         (self.results, self.declaration, self.declared_at) = (results, declaration, declared_at);
         Ok(())

@@ -210,8 +210,12 @@ async fn a_list_id_protects_rows_that_were_paid_under_different_tag_keys() {
     }
     harness.ledger.1 = vec![2, 1, 0];
     let text = format_list(START_DATE, &rows);
+    let name = "suppliers@2027-01-08".to_owned();
+    assert!(harness.pay_text(&text).await.ends_with(&format!("--repeat-list {name:?}")));
+    harness.repeated_lists = vec![name];
     let result = harness.pay_text(&text).await;
     assert_eq!(result, "reference_conflict reference_conflict settled settled");
+    harness.repeated_lists.clear();
     let result = harness.pay_text(&text).await;
     assert_eq!(result, "reference_conflict reference_conflict earlier earlier");
     assert_eq!(harness.ledger.compute_paid_total(), 15);

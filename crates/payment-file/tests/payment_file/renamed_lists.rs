@@ -336,6 +336,54 @@ async fn a_copy_with_a_new_date_after_the_lifetime_pays_nothing_at_another_path(
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_late_copy_pays_nothing_while_its_first_row_still_has_a_record() {
+    for late_numbers in [&[1][..], &[1, 2]] {
+        let harness = Harness::new();
+        let text = add_titles("wages", &DERIVED.replace("0-1,1-1,20", "0-2,1-1,20"));
+        let list = harness.parse_text(&text).unwrap();
+        let declaration = Operation::DeclareList(list.get_declaration().unwrap().clone().into());
+        harness.ledger.0.lock().execute_operation(declaration, "");
+        let pay_rows = |is_late| {
+            for row in list.get_rows() {
+                let number = row.create_operation().get_payer().unwrap().number;
+                if late_numbers.contains(&number) == is_late {
+                    let mut state = harness.ledger.0.lock();
+                    state.execute_operation(row.create_operation(), row.get_remittance());
+                }
+            }
+        };
+        pay_rows(false);
+        advance_days(&harness, 6).await;
+        pay_rows(true);
+        let copy = text.replace(START_DATE, "2027-01-20");
+        // The late rows have records in the first run of the copy, and none in its rerun.
+        for day_count in [4, 5] {
+            advance_days(&harness, day_count).await;
+            let result = create_terminal(&harness, &[]).pay_text(&copy).await;
+            assert_eq!(harness.ledger.compute_paid_total(), 30, "{late_numbers:?}");
+            assert!(result.ends_with("--repeat-list \"wages@2027-01-10\""), "{result}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_was_interrupted_after_its_declaration_pays_nothing_in_a_late_rerun() {
+    let (harness, text) = (Harness::new(), add_titles("wages", DERIVED));
+    assert_eq!(harness.pay_text(&text).await, "settled settled");
+    advance_days(&harness, 6).await;
+    let (mut other, copy) =
+        (create_terminal(&harness, &[]), text.replace(START_DATE, "2027-01-16"));
+    let declaration = harness.parse_text(&copy).unwrap().get_declaration().unwrap().clone();
+    harness.ledger.0.lock().execute_operation(Operation::DeclareList(declaration.into()), "");
+    advance_days(&harness, 5).await;
+    let result = other.pay_text(&copy).await;
+    assert_eq!(harness.ledger.compute_paid_total(), 30);
+    assert!(result.ends_with("--repeat-list \"wages@2027-01-10\""), "{result}");
+    other.repeated_lists = vec![format!("wages@{START_DATE}")];
+    assert_eq!(other.pay_text(&copy).await, "settled settled");
+}
+
 /// Known issue B812: nothing of the first run is left.
 #[tokio::test(start_paused = true)]
 #[should_panic(expected = "the copy paid its rows again")]
