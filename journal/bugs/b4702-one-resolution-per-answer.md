@@ -6,7 +6,7 @@
 
 **Cause.** A watch asked a further replica only after a round without any receipt. This is B190's mistake, in another query.
 
-**Fix.** A watch that makes progress also asks the next replica in turn, once a second. That query outlasts its round, which the faulty replica could otherwise end first. A replica that supplies a receipt becomes the source, as before.
+**Fix.** A watch that makes progress also asks the next replica in turn, once a second. That query outlasts its round, which the faulty replica could otherwise end first. A replica that supplies a receipt becomes the source, as before. That was incomplete: see [B5101](b5101-slow-answers-delay-the-comparison.md).
 
 **Cost.** Up to one more query a second for each watch that lasts over a second. Each further faulty replica in the order can delay the receipts by one round, of at most 2 s.
 

@@ -4,8 +4,8 @@
 #[path = "support/servers.rs"]
 mod servers;
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use servers::{certify_row, create_client, start_refusing_servers};
@@ -97,6 +97,20 @@ async fn one_other_archive_supplies_receipts_if_the_home_replica_sends_one_per_a
     check_slow_home_replica(&[], &[1, 2]).await;
 }
 
+fn create_resolutions(keyring: &Keyring, reservations: Vec<EntryPosition>) -> QueryAnswer {
+    let resolve = |reservation: EntryPosition| {
+        let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
+        let transfer = ReferencedTransfer::new(from, to, 9, "RENT".parse().unwrap(), b"");
+        let resolution =
+            ResolvedReservation { reservation, reason: None, transfer: transfer.into() };
+        let mut row = servers::create_provable_row(&keyring.committee, reservation.height + 1);
+        row.entry.operation = Operation::Resolution(resolution.into());
+        let Receipt { certificate, proof, .. } = certify_row(keyring, row);
+        BlockResolutions { certificate, proofs: vec![proof] }
+    };
+    QueryAnswer::Resolutions(reservations.into_iter().map(resolve).collect())
+}
+
 /// The home replica sends one receipt per answer.
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn other_replicas_supply_resolutions_if_the_home_replica_sends_one_per_answer() {
@@ -110,23 +124,38 @@ async fn other_replicas_supply_resolutions_if_the_home_replica_sends_one_per_ans
             reservations.truncate(1);
             std::thread::sleep(Duration::from_millis(100));
         }
-        let resolve = |reservation: EntryPosition| {
-            let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 0 });
-            let transfer = ReferencedTransfer::new(from, to, 9, "RENT".parse().unwrap(), b"");
-            let resolution =
-                ResolvedReservation { reservation, reason: None, transfer: transfer.into() };
-            let mut row = servers::create_provable_row(&keyring.committee, reservation.height + 1);
-            row.entry.operation = Operation::Resolution(resolution.into());
-            let Receipt { certificate, proof, .. } = certify_row(keyring, row);
-            BlockResolutions { certificate, proofs: vec![proof] }
-        };
-        QueryAnswer::Resolutions(reservations.into_iter().map(resolve).collect())
+        create_resolutions(keyring, reservations)
     });
     let client = create_client(&keys.await, TIMEOUT);
     let waits =
         (1..=RESERVATION_COUNT).map(|height| client.wait_for_resolution(create_position(height)));
     futures_util::future::try_join_all(waits).await.unwrap();
     assert!(home_count.load(Ordering::Relaxed) < RESERVATION_COUNT as u32);
+}
+
+/// Each receipt of the home replica restarts the rotation of idle rounds just before replica 3.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn slow_answers_with_rare_resolutions_do_not_delay_the_comparison() {
+    let (home_count, first_count) = (Arc::new(AtomicU32::new(0)), Arc::new(OnceLock::new()));
+    let shared_count = first_count.clone();
+    let keys = start_refusing_servers(move |keyring, kind| {
+        let QueryKind::Resolutions { mut reservations, .. } = kind else { panic!("{kind:?}") };
+        match keyring.own_id {
+            0 => {
+                let has_receipt = home_count.fetch_add(1, Ordering::Relaxed) % 3 == 2;
+                reservations.truncate(has_receipt.into());
+                tokio::task::block_in_place(|| std::thread::sleep(Duration::from_millis(1_100)));
+            }
+            3 => _ = shared_count.set(home_count.load(Ordering::Relaxed)),
+            _ => return Err(Refusal::NotReady),
+        }
+        Ok(create_resolutions(keyring, reservations))
+    });
+    let client = create_client(&keys.await, TIMEOUT);
+    let waits = (1..=10).map(|height| client.wait_for_resolution(create_position(height)));
+    futures_util::future::try_join_all(waits).await.unwrap();
+    // One comparison for each round reaches replica 3 after 3 rounds, and one for each receipt after 9.
+    assert!(first_count.get().is_some_and(|&count| count < 9), "{first_count:?}");
 }
 
 async fn check_slow_home_replica(

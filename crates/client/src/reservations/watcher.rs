@@ -1,7 +1,7 @@
 //! Waits for resolutions with few queries: the reservations of one moment share one.
 //!
 //! Receipts are verified, so a faulty replica can only withhold them. Each round without progress
-//! therefore also asks one further replica, and so does a watch whose progress is slow.
+//! therefore also asks one further replica, and so does each second of a watch.
 
 use std::time::Duration;
 
@@ -27,8 +27,10 @@ const MIN_ROUND_DURATION: Duration = Duration::from_millis(100);
 const OUTAGE_TIMEOUT: Duration = Duration::from_secs(15);
 /// For how long another replica is asked first, once it has answered before the home replica.
 const SOURCE_DURATION: Duration = Duration::from_secs(5);
-/// How often a watch that makes progress also asks the next replica in turn.
+/// How often a watch also asks the next replica in turn.
 const COMPARISON_INTERVAL: Duration = Duration::from_secs(1);
+/// A round lasts up to two such intervals, unless this process was paused.
+const MAX_ROUND_COMPARISONS: usize = 2;
 
 type PendingQueries<'a> =
     FuturesUnordered<BoxFuture<'a, (ReplicaId, Result<QueryAnswer, ClientError>)>>;
@@ -79,7 +81,9 @@ impl Client {
                 return;
             }
             let started_at = Instant::now();
-            if idle_round_count == 0 && compared_at.elapsed() >= COMPARISON_INTERVAL {
+            // By time alone, since a faulty replica controls the progress and the length of each round.
+            let due_count = compared_at.elapsed().div_duration_f32(COMPARISON_INTERVAL) as usize;
+            for _ in 0..due_count.min(MAX_ROUND_COMPARISONS) {
                 (compared_replica, compared_at) =
                     (self.find_later_replica(compared_replica, 1), started_at);
                 comparisons.push(self.ask_for_resolutions(compared_replica, &waiters));
