@@ -21,4 +21,5 @@ The finder also read in the code that a liar and one correct replica with a shor
 - **Cost:** A return by name waits for the fastest n − f replicas instead of f + 1, and stays `PDNG` with fewer. Until n − f are upgraded, one silent replica delays it by 1 s, and one that catches up or lies by 5 s. We did not measure the throughput.
 - **Other callers:** The two other users of `has_all_prompt_results` conclude no absence: one ends an incomplete page, and the other returns an archive's unconfirmed page. `find_credit` still takes f + 1 denials; a credit that it does not find is `PDNG`.
 - **Test:** `two_denials_do_not_hide_the_earlier_credit_of_lagging_replicas`, `two_denials_are_inconclusive_while_the_other_replicas_are_silent` and `one_replica_cannot_block_the_denial_of_an_earlier_credit`.
+  With the former `agreement.rs` and `earlier_credits.rs`, the first two fail. The third passes then too: it guards against a veto by the new wait, and does not show the bug.
   The finder's scripts of B4751 and B4754 still pass. With four real replicas of 0.5.0, returns by `TxId` settled in under 0.1 s, also with one killed, and in 1.3 s with one paused.

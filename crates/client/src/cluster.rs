@@ -35,6 +35,7 @@ pub struct Cluster {
     /// By transport key.
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
+    pub(crate) search_state: Mutex<crate::earlier_credits::SearchState>,
     pub(crate) started_at: Instant,
 }
 
@@ -65,6 +66,7 @@ impl Cluster {
             participants: Arc::new(ArcSwap::from_pointee(Participants::from_genesis(&genesis))),
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
+            search_state: Mutex::default(),
             started_at: Instant::now(),
             genesis,
         }
@@ -97,6 +99,7 @@ impl Cluster {
             participants: self.participants.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
+            search_state: Mutex::default(),
             started_at: self.started_at,
         })
     }

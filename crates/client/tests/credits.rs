@@ -138,16 +138,17 @@ const RELEASE_5: Reply = Some(Err(Refusal::NotAuthorized));
 const DENIAL: Reply = Some(Err(NO_EARLIER_CREDIT));
 const LAG: Reply = Some(Err(Refusal::Undecided));
 
+fn certify_rent(keyring: &Keyring, height: Height) -> Receipt {
+    let to = AccountId { bank: BankId(0), number: 0 };
+    let operation = Operation::create_transfer(PAYER, to, 9, "RENT".parse().ok(), b"");
+    certify_operation(keyring, height, operation)
+}
+
 /// Each replica gives its replies in order, and then repeats the last one.
 async fn poll_earlier_height(
     replies: [&'static [Reply]; 4],
     timeout: Duration,
 ) -> Result<Option<Height>, ClientError> {
-    let create_credit = |keyring: &Keyring, height| {
-        let to = AccountId { bank: BankId(0), number: 0 };
-        let operation = Operation::create_transfer(PAYER, to, 9, "RENT".parse().ok(), b"");
-        certify_operation(keyring, height, operation)
-    };
     let query_counts = Arc::new([0; 4].map(AtomicUsize::new));
     let keys = servers::start_partly_silent_servers(move |keyring, kind| {
         let replica = usize::from(keyring.own_id);
@@ -156,10 +157,10 @@ async fn poll_earlier_height(
         }
         let index = query_counts[replica].fetch_add(1, Ordering::Relaxed);
         let reply = replies[replica][index.min(replies[replica].len() - 1)]?;
-        Some(reply.map(|height| QueryAnswer::Receipt(create_credit(keyring, height).into())))
+        Some(reply.map(|height| QueryAnswer::Receipt(certify_rent(keyring, height).into())))
     })
     .await;
-    let later = create_credit(&keys.create_keyring(0), 9);
+    let later = certify_rent(&keys.create_keyring(0), 9);
     let credit = create_client(&keys, timeout).find_earlier_credit(&later).await?;
     Ok(credit.map(|own| own.get_position().height))
 }
@@ -190,6 +191,78 @@ async fn one_replica_cannot_block_the_denial_of_an_earlier_credit() {
             assert_eq!(height.unwrap(), None, "{denial:?}, {fault:?}");
         }
     }
+}
+
+/// Replicas 1 to 3 run release 0.5.0. The home replica supplies one credit, and then gives `fault`.
+async fn search_after_home_fault(fault: Reply) -> Result<Option<Receipt>, ClientError> {
+    let has_fault = Arc::new(AtomicBool::new(false));
+    let shared_fault = has_fault.clone();
+    let keys = servers::start_partly_silent_servers(move |keyring, _| {
+        let reply = match (keyring.own_id, shared_fault.load(Ordering::Relaxed)) {
+            (0, false) => Some(Ok(5)),
+            (0, true) => fault,
+            _ => RELEASE_5,
+        };
+        Some(reply?.map(|height| QueryAnswer::Receipt(certify_rent(keyring, height).into())))
+    })
+    .await;
+    let client = create_client(&keys, Duration::from_secs(6));
+    let later = certify_rent(&keys.create_keyring(0), 9);
+    // On a slow machine its answer can be late.
+    let find_credit =
+        async { while !matches!(client.find_earlier_credit(&later).await, Ok(Some(_))) {} };
+    tokio::time::timeout(TIMEOUT, find_credit).await.unwrap();
+    has_fault.store(true, Ordering::Relaxed);
+    client.find_earlier_credit(&later).await
+}
+
+#[tokio::test]
+async fn refusals_of_0_5_0_are_inconclusive_without_a_home_replica_that_searches() {
+    let faults = [Some(Err(Refusal::Busy)), Some(Err(Refusal::NotReady)), LAG, None];
+    let results = futures_util::future::join_all(faults.map(search_after_home_fault)).await;
+    assert!(results.iter().all(|own| matches!(own, Err(ClientError::Timeout))), "{results:?}");
+}
+
+/// What remains of B5203: this client has not seen that replica search.
+#[tokio::test]
+#[should_panic(expected = "the earlier credit is missed")]
+async fn a_replica_that_is_not_ready_at_the_first_search_hides_no_earlier_credit() {
+    let (home, refusal): (&[Reply], &[Reply]) = (&[Some(Err(Refusal::NotReady))], &[RELEASE_5]);
+    let poll = poll_earlier_height([home, refusal, refusal, refusal], TIMEOUT);
+    assert!(!matches!(poll.await, Ok(None)), "the earlier credit is missed");
+}
+
+/// Returns whether one of `attempt_count` searches after the first ends before the wait for the
+/// silent replica 3 would. Replicas 1 and 2 run release 0.5.0.
+async fn is_silent_replica_skipped(home_refusal: Refusal, attempt_count: usize) -> bool {
+    let keys = servers::start_partly_silent_servers(move |keyring, _| match keyring.own_id {
+        0 => Some(Err(home_refusal)),
+        3 => None,
+        _ => Some(Err(Refusal::NotAuthorized)),
+    })
+    .await;
+    let (client, later) = (create_client(&keys, TIMEOUT), certify_rent(&keys.create_keyring(0), 9));
+    for index in 0..=attempt_count {
+        let started_at = std::time::Instant::now();
+        assert!(client.find_earlier_credit(&later).await.unwrap().is_none());
+        if started_at.elapsed() < Duration::from_secs(1) {
+            assert!(index > 0, "the first search must wait");
+            return true;
+        }
+    }
+    false
+}
+
+#[tokio::test]
+async fn a_silent_replica_does_not_delay_each_search_of_an_upgraded_home_replica() {
+    assert!(is_silent_replica_skipped(NO_EARLIER_CREDIT, 30).await);
+}
+
+/// What remains of B5200: the silent replica may be the only one that searches.
+#[tokio::test]
+#[should_panic(expected = "each search waits")]
+async fn a_silent_replica_does_not_delay_each_search_of_a_home_replica_of_0_5_0() {
+    assert!(is_silent_replica_skipped(Refusal::NotAuthorized, 1).await, "each search waits");
 }
 
 /// What remains of B814: replicas of release 0.5.0 refuse although they have an earlier credit.
