@@ -388,3 +388,22 @@ A model that had written none of them compared each of the first five with the t
 | `an_audit_waits_for_the_block_of_a_stored_key_change` (B2003) | **Was weaker.** It discarded each home whose audit passed, so an audit that wrongly passed most homes could pass the test. With up to 600 ms for each sync, bank 0 had also signed its last block in none of ten homes. The setup now retires a key that has signed the last block, and the first audit must exit with 5. |
 
 The tests of [B4300 and B4301](bugs/b4300-b4301-tests-on-a-slow-disk.md) changed afterwards.
+
+## Tests changed for slow disks, and the last fixes
+
+A model that had changed none of them gave these verdicts, by reading only.
+
+| Test | Verdict |
+|---|---|
+| `a_terminal_gets_neither_the_salt_of_a_block_nor_its_inputs` (B4301) | As strict. It searches every page, with and without remittances. |
+| `idle_cluster_proves_an_expiry_…` (B4300) | **Was weaker.** It could pass through the heartbeat after 30 s. The simulator's test covers neither the asynchronous client, `wulan lookup` nor the node, so a command that gave up before the replica's hold of 2 s passed both. |
+| The expected failures of B2604 and B1022 (d8dd8459) | As strict. Both require the exact former values. |
+| `no_payment_is_made_twice_or_misreported` | As strict. 0.2 in 120 ms equals 0.1 in 60 ms, and the assertions of coverage are unchanged. |
+| `an_audit_waits_for_the_block_of_a_stored_key_change` (B2003) | As strict. The first audit must exit with 5 without a retry. The retired key is no longer always the auditor's own. |
+
+Another model then made these changes, which have had no second reader.
+
+| Test | Change |
+|---|---|
+| `idle_cluster_proves_an_expiry_…` | An attempt counts only if its first lookup is final or has lasted for the hold of 2 s, and ledger time has then advanced by less than 20 s, so that no heartbeat has supplied the proof. Any other attempt is repeated with a new expiry. A slow disk cannot shorten the hold. A fault that affects only some lookups can still pass, which the simulator's test excludes for the replica. |
+| `a_list_id_protects_rows_that_were_paid_under_different_tag_keys` (B4903) | It expected a new list to proceed although its first row had run under its id with another date, against the manual. It now requires that refusal, and then the former results with `--repeat-list`. |

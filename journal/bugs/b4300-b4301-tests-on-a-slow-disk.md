@@ -13,6 +13,8 @@ The queue of speculative plans is not involved, since it holds only payment stat
 **Fix.** The process test repeats the lookup while it is `unknown`, as the message says, and fails at any other result. That alone would pass through the next idle heartbeat.
 So the simulator's new `first_lookup_proves_an_expiry_that_idle_ledger_time_has_not_reached` requires the proof from one lookup within 2 s of virtual time, under each protocol. It fails if the replica does not hold the lookup, and if it orders no block for it.
 
+A second reader found the process test weaker, and it has [changed again](../weakened-tests.md#tests-changed-for-slow-disks-and-the-last-fixes).
+
 **Result.** Both tests passed in four runs with random delays of up to 300 to 600 ms for each sync.
 
 **Limit.** The process test still needs an idle cluster. With 800 ms for every sync, one wait for that had not ended after 40 s; the test allows 90 s.

@@ -3,6 +3,7 @@
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -28,20 +29,8 @@ fn idle_cluster_proves_an_expiry_that_its_ledger_time_has_not_reached() {
     let _testnet = Testnet::start_cluster(path);
     let settled = run_wulan(path, "transfer --from 0-1 --to 1-1 --amount 7", 0);
     let (terminal, _) = settled["request_id"].as_str().unwrap().split_once(':').unwrap();
-    let mut expires_at = 0;
-    wait_until("ledger time is 2 s old on an idle replica", || {
-        let status = run_wulan(path, "status", 0);
-        let ledger_time = status["ledger_time"].as_u64().unwrap();
-        expires_at = ledger_time + 1_000_000;
-        // A status from before the first transfer has no ledger time.
-        ledger_time > 0
-            && status["is_idle"] == true
-            && status["time"].as_u64().unwrap() > expires_at + 1_000_000
-    });
-    let lookup = format!("lookup {terminal}:{}", expires_at - 30_000_000);
-    // A slow disk delays the block beyond the replicas' wait. The simulator's
-    // `first_lookup_proves_an_expiry_…` requires the proof from the first lookup.
-    wait_until("the lookup is final", || {
+    let is_proven = |expires_at: u64| {
+        let lookup = format!("lookup {terminal}:{}", expires_at - 30_000_000);
         let output = create_command(path, &lookup).output().unwrap();
         let result: Value = serde_json::from_slice(&output.stdout).unwrap();
         match (output.status.code(), result["status"].as_str()) {
@@ -49,6 +38,29 @@ fn idle_cluster_proves_an_expiry_that_its_ledger_time_has_not_reached() {
             (Some(5), Some("unknown")) => false,
             _ => panic!("{output:?}"),
         }
+    };
+    // An attempt that shows nothing is repeated with a new expiry.
+    wait_until("a lookup has made an idle replica prove an expiry", || {
+        let status = run_wulan(path, "status", 0);
+        let ledger_time = status["ledger_time"].as_u64().unwrap();
+        let expires_at = ledger_time + 1_000_000;
+        // A status from before the first transfer has no ledger time.
+        if ledger_time == 0
+            || status["is_idle"] != true
+            || status["time"].as_u64().unwrap() <= expires_at + 1_000_000
+        {
+            return false;
+        }
+        let started_at = Instant::now();
+        if !is_proven(expires_at) {
+            // Only a replica that has become active may answer before its hold of 2 s has ended.
+            if started_at.elapsed() < Duration::from_secs(2) {
+                return false;
+            }
+            wait_until("a slow disk has stored the block", || is_proven(expires_at));
+        }
+        // The idle heartbeat after 30 s would prove the expiry without any lookup.
+        run_wulan(path, "status", 0)["ledger_time"].as_u64().unwrap() < ledger_time + 20_000_000
     });
 }
 
