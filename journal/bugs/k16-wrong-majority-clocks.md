@@ -55,7 +55,7 @@ A model that had written none of this code checked each proposed fix by argument
 | Terminals date requests by ledger time | It is safe, but changes every client. Ledger time would also stand still for that hour, so receipts would be misdated and nothing would expire: at 60,000 requests/s, the duplicate table would gain 216 million entries. |
 | A longer hold | Clocks can be wrong for longer than any hold, and every real outage lasts that much longer. |
 
-### No fix keeps the promises
+### No complete fix keeps the promises
 
 This holds for any rule, and for any change of the terminals. It uses three promises:
 
@@ -69,6 +69,11 @@ Each replica has the same disk, clock readings and messages as in A, so it certi
 
 The clocks of B are then corrected. By (2), every later block has a time of at least T + 1 h, and by (3) no payment that is accepted in the next 45 minutes settles, however its request is dated.
 A jump of more than 7 days does the same to standard payments. Only an input that differs between A and B could help, such as an operator's approval or a trusted clock: the first breaks (1), and the second is one more clock that can be wrong.
+
+A second model, which had not written this argument, accepts it for what it treats: all clocks ahead, and instant payments. It found two gaps, where a partial fix is not excluded and none was tried:
+
+- **Most clocks, but not all.** With 16 to 20 of 31 clocks ahead, more than f clocks differ from run A. A rule that needs 21 clocks for a jump keeps the three promises. Excluding it takes a fourth: that 15 wrong clocks are tolerated.
+- **Other requests after a jump of less than 7 days.** Standard payments, undated transfers and reads all fail today, and the argument says nothing about them. The table above calls dating by ledger time safe, so they stay unfixed because of its cost, not because a fix is impossible.
 
 ## Tests
 
