@@ -255,7 +255,8 @@ async fn is_silent_replica_skipped(home_refusal: Refusal, attempt_count: usize) 
 
 #[tokio::test]
 async fn a_silent_replica_does_not_delay_each_search_of_an_upgraded_home_replica() {
-    assert!(is_silent_replica_skipped(NO_EARLIER_CREDIT, 30).await);
+    // After 10 s, the connection to that replica times out, which also ends the wait.
+    assert!(is_silent_replica_skipped(NO_EARLIER_CREDIT, 5).await);
 }
 
 /// What remains of B5200: the silent replica may be the only one that searches.

@@ -60,7 +60,7 @@ fn idle_cluster_proves_an_expiry_that_its_ledger_time_has_not_reached() {
             wait_until("a slow disk has stored the block", || is_proven(expires_at));
         }
         // The idle heartbeat after 30 s would prove the expiry without any lookup.
-        run_wulan(path, "status", 0)["ledger_time"].as_u64().unwrap() < ledger_time + 20_000_000
+        run_wulan(path, "status", 0)["time"].as_u64().unwrap() < ledger_time + 20_000_000
     });
 }
 
