@@ -405,5 +405,5 @@ Another model then made these changes, which have had no second reader.
 
 | Test | Change |
 |---|---|
-| `idle_cluster_proves_an_expiry_…` | An attempt counts only if its first lookup is final or has lasted for the hold of 2 s, and ledger time has then advanced by less than 20 s, so that no heartbeat has supplied the proof. Any other attempt is repeated with a new expiry. A slow disk cannot shorten the hold. A fault that affects only some lookups can still pass, which the simulator's test excludes for the replica. |
+| `idle_cluster_proves_an_expiry_…` | An attempt counts only if its first lookup is final or has lasted for the hold of 2 s, and the proof arrives within 20 s of the idle ledger time, before its heartbeat. Any other attempt is repeated with a new expiry. A slow disk cannot shorten the hold. It fails if the replica does not hold the lookup. **It is still weaker than the first version:** with a replica that holds the lookup but orders no block, it passed after 17 s in two runs, through a block whose cause we did not find. Only a short deadline tells that from a slow disk, so the simulator's test covers that case. |
 | `a_list_id_protects_rows_that_were_paid_under_different_tag_keys` (B4903) | It expected a new list to proceed although its first row had run under its id with another date, against the manual. It now requires that refusal, and then the former results with `--repeat-list`. |

@@ -29,4 +29,5 @@ With that state in each client, it took 25 s, because a gateway uses several in 
 
 ## Tests
 
-`refusals_of_0_5_0_are_inconclusive_without_a_home_replica_that_searches` and `a_silent_replica_does_not_delay_each_search_of_an_upgraded_home_replica`.
+`refusals_of_0_5_0_are_inconclusive_without_a_home_replica_that_searches` and `a_silent_replica_does_not_delay_each_search_of_an_upgraded_home_replica` fail without the fixes.
+The finder's three scripts pass, with and without their controls. That says little for B5201: its runs had at most 42 `busy` refusals, and the finder's failing ones over 1,400.
