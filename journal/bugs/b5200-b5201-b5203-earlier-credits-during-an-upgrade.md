@@ -12,7 +12,7 @@
 
 **Wrong first guess.** Always requiring the home replica let a dead or lying one of 0.5.0 stop every return by name, and failed `one_replica_can_neither_hide_nor_invent_an_earlier_credit`.
 
-**Cost.** Until n − f are upgraded, such a process settles no return by name while its own replica is down, behind or overloaded.
+**Cost.** Unless n − f other replicas are upgraded and running, such a process settles no return by name while its own replica is down, behind or overloaded ([B5400](b5400-dead-home-replica-stops-returns.md)).
 
 **Still open.** A process that has not seen that search, such as a new gateway, still gives up on its home replica, and every process does on the others (B814). `a_replica_that_is_not_ready_at_the_first_search_hides_no_earlier_credit` is expected to fail.
 

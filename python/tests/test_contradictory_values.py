@@ -5,7 +5,7 @@ import contextlib
 import shutil
 
 import pytest
-from hub import Hub, format_followup, read_final_statuses, run_hub_cluster
+from hub import Hub, format_followup, read_final_statuses, run_gateway, run_hub_cluster
 from iso_messages import BICS, create_uetr, read_fields
 from test_originals import (
     ACCEPTANCE,
@@ -183,6 +183,36 @@ def test_an_answer_and_an_enquiry_may_repeat_an_agent_that_has_moved(
     assert hubs[2].read_statuses(format_followup(ANSWER, 30, ACCEPTANCE + parties)) == ["ACSC"]
     change_directory(network, tmp_path / "remove", "--remove", MOVED_BIC)
     assert hubs[0].read_statuses(format_followup(ENQUIRY, 30, parties)) == ["ACSC"]
+
+
+@pytest.fixture(scope="module")
+def copy_with_moved_agent(network, hubs, tmp_path_factory):
+    """A malformed copy of a settled return, whose agent's new bank has used the same `TxId`."""
+    directory = tmp_path_factory.mktemp("agents")
+    bic, name = "NNNNESMMXXX", format_ids(transaction="T-40")
+    change_directory(network, directory / "add", "--set", f"{bic}=0-9")
+    position = settle_payment(hubs, 40, "T-40", has_uetr=False)
+    settle_payment(hubs, 41, "T-40", has_uetr=False, payer=2)
+    message, copy = (
+        format_returns(format_return(ids)).replace(BICS[0], bic)
+        for ids in (format_ids(transaction="T-40", position=position), name + MALFORMED_DATE)
+    )
+    assert read_final_statuses(hubs[1], message) == ["ACSC"]
+    assert read_final_statuses(hubs[1], copy) == ["ACSC"]
+    change_directory(network, directory / "move", "--set", f"{bic}=2-9")
+    return copy
+
+
+def test_a_malformed_copy_finds_its_return_after_a_move(hubs, copy_with_moved_agent):
+    assert read_final_statuses(hubs[1], copy_with_moved_agent) == ["ACSC"]
+
+
+# Not strict: a replica that lags behind the second credit makes the gateway search all banks.
+@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="^B5301"))
+def test_a_new_gateway_finds_the_return_of_a_malformed_copy(network, copy_with_moved_agent):
+    with run_gateway(network, bank=1) as url:
+        statuses = read_final_statuses(Hub(url), copy_with_moved_agent)
+    assert statuses == ["ACSC"], "B5301: the gateway has not seen the move"
 
 
 def test_a_payment_to_a_closed_bank_is_rejected_but_not_one_to_a_suspended_bank(

@@ -193,14 +193,19 @@ async fn one_replica_cannot_block_the_denial_of_an_earlier_credit() {
     }
 }
 
-/// Replicas 1 to 3 run release 0.5.0. The home replica supplies one credit, and then gives `fault`.
-async fn search_after_home_fault(fault: Reply) -> Result<Option<Receipt>, ClientError> {
+/// The replicas from `upgraded_count` on run release 0.5.0. The home replica supplies one credit,
+/// and then gives `fault`.
+async fn search_after_home_fault(
+    fault: Reply,
+    upgraded_count: ReplicaId,
+) -> Result<Option<Receipt>, ClientError> {
     let has_fault = Arc::new(AtomicBool::new(false));
     let shared_fault = has_fault.clone();
     let keys = servers::start_partly_silent_servers(move |keyring, _| {
         let reply = match (keyring.own_id, shared_fault.load(Ordering::Relaxed)) {
             (0, false) => Some(Ok(5)),
             (0, true) => fault,
+            (id, _) if id < upgraded_count => DENIAL,
             _ => RELEASE_5,
         };
         Some(reply?.map(|height| QueryAnswer::Receipt(certify_rent(keyring, height).into())))
@@ -219,8 +224,17 @@ async fn search_after_home_fault(fault: Reply) -> Result<Option<Receipt>, Client
 #[tokio::test]
 async fn refusals_of_0_5_0_are_inconclusive_without_a_home_replica_that_searches() {
     let faults = [Some(Err(Refusal::Busy)), Some(Err(Refusal::NotReady)), LAG, None];
-    let results = futures_util::future::join_all(faults.map(search_after_home_fault)).await;
+    let searches = faults.map(|fault| search_after_home_fault(fault, 1));
+    let results = futures_util::future::join_all(searches).await;
     assert!(results.iter().all(|own| matches!(own, Err(ClientError::Timeout))), "{results:?}");
+}
+
+/// B5400: only two of the three upgraded replicas can deny.
+#[tokio::test]
+#[should_panic(expected = "the search needs the home replica")]
+async fn three_upgraded_replicas_deny_an_earlier_credit_with_a_silent_home_replica() {
+    let result = search_after_home_fault(None, 3).await;
+    assert!(matches!(result, Ok(None)), "the search needs the home replica");
 }
 
 /// What remains of B5203: this client has not seen that replica search.
@@ -264,6 +278,33 @@ async fn a_silent_replica_does_not_delay_each_search_of_an_upgraded_home_replica
 #[should_panic(expected = "each search waits")]
 async fn a_silent_replica_does_not_delay_each_search_of_a_home_replica_of_0_5_0() {
     assert!(is_silent_replica_skipped(Refusal::NotAuthorized, 1).await, "each search waits");
+}
+
+/// B5401: replica 3 replies too early to be skipped. Replicas 1 to 3 run release 0.5.0.
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+#[should_panic(expected = "each search waits")]
+async fn a_slow_replica_does_not_delay_each_search_of_an_upgraded_home_replica() {
+    const DELAY: Duration = Duration::from_millis(600);
+    let keys = servers::start_partly_silent_servers(|keyring, _| {
+        if keyring.own_id == 3 {
+            tokio::task::block_in_place(|| std::thread::sleep(DELAY));
+        }
+        if keyring.own_id == 0 {
+            Some(Err(NO_EARLIER_CREDIT))
+        } else {
+            Some(Err(Refusal::NotAuthorized))
+        }
+    })
+    .await;
+    let (client, later) = (create_client(&keys, TIMEOUT), certify_rent(&keys.create_keyring(0), 9));
+    let measure_search = || async {
+        let started_at = std::time::Instant::now();
+        assert!(client.find_earlier_credit(&later).await.unwrap().is_none());
+        started_at.elapsed()
+    };
+    let durations = [measure_search().await, measure_search().await];
+    // After a search of over 1 s, the replica counts as silent, which is another case.
+    assert!(durations[0] < Duration::from_secs(1) && durations[1] < DELAY, "each search waits");
 }
 
 /// What remains of B814: replicas of release 0.5.0 refuse although they have an earlier credit.

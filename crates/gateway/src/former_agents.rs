@@ -34,6 +34,11 @@ impl FormerAgents {
         self.0.drain(..self.0.len().saturating_sub(MAX_MOVE_COUNT));
     }
 
+    /// Lists the banks that have lost any identifier.
+    pub fn list_all_banks(&self) -> BTreeSet<BankId> {
+        self.0.iter().map(|own| own.former_account.bank).collect()
+    }
+
     /// Lists the banks that have lost any branch of `bic`.
     pub fn list_banks(&self, bic: &str) -> BTreeSet<BankId> {
         let is_branch = |own: &&AgentMove| matches!(&own.agent, AgentId::Bic(other) if other.as_str().get(..8) == bic.get(..8));

@@ -55,7 +55,8 @@ impl MessageRun {
         Ok(Err(Miss::OtherEntry(Fault::new(UNKNOWN_ORIGINAL, message))))
     }
 
-    /// Searches all banks unless `payer_bank` has the credit, since its agent may have been another bank's.
+    /// The agent of `payer_bank` may have been another bank's. So this searches all banks if `payer_bank`
+    /// has no such credit, and otherwise also those that have lost an identifier.
     async fn list_named_credits(
         &self,
         DerivedReturn { original, payer_bank, .. }: &DerivedReturn,
@@ -65,10 +66,13 @@ impl MessageRun {
         }
         let mut credit = original.clone();
         credit.payer_bank = *payer_bank;
-        match self.search_credit(&credit).await? {
-            Ok(receipt) => Ok(vec![Ok(receipt)]),
-            Err(_) => self.search_all_banks(original).await,
-        }
+        let Ok(receipt) = self.search_credit(&credit).await? else {
+            return self.search_all_banks(original).await;
+        };
+        let mut banks = self.service.terminal.read_settings().await?.former_agents.list_all_banks();
+        banks.retain(|&own| Some(own) != *payer_bank);
+        let others = self.search_banks(original, banks.into_iter()).await?;
+        Ok([Ok(receipt)].into_iter().chain(others).collect())
     }
 
     /// Returns the reference that a copy has claimed, and its result. It needs no directory: the claim

@@ -168,8 +168,16 @@ impl MessageRun {
         &self,
         original: &Original,
     ) -> Result<Vec<Result<Receipt, Miss>>> {
+        self.search_banks(original, BankId::list_first(self.ledger.read_banks().await?.len())).await
+    }
+
+    /// Like [`Self::search_all_banks`], but only for `payer_banks`.
+    pub(super) async fn search_banks(
+        &self,
+        original: &Original,
+        payer_banks: impl Iterator<Item = BankId>,
+    ) -> Result<Vec<Result<Receipt, Miss>>> {
         let bank = self.service.terminal.get_bank();
-        let payer_banks = BankId::list_first(self.ledger.read_banks().await?.len());
         let searches = payer_banks.filter(|&own| own != bank).map(|payer_bank| async move {
             let mut credit = original.clone();
             credit.payer_bank = Some(payer_bank);
