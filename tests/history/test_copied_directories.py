@@ -168,16 +168,20 @@ def test_search_needs_no_archived_file_of_blocks_that_the_data_directory_has(tmp
         height = cluster.pay_transfers(0, 1, 1, 100)
         [reference] = cluster.payments[0]
         cluster.wait_for_archive(height, 0)
-        cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 0)
+        # The search reads no further footer after five errors (B5300).
+        for _ in range(6):
+            cluster.wait_for_archive(cluster.pay_transfers(0, 1, 1, 100), 0)
         cluster.stop_members(cluster.members, signal.SIGTERM)
         paths = sorted(cluster.get_home(0).glob("archive/segments/*/*.blocks"))
-        assert len(paths) > 1
-        for path in paths:
-            # Unlike a mode, this also makes the reads of root fail.
-            saved = path.rename(tmp_path / "saved")
-            path.symlink_to(path.name)
+        assert len(paths) > 5
+        for unreadable_paths in [*([path] for path in paths), paths]:
+            for path in unreadable_paths:
+                # Unlike a mode, this also makes the reads of root fail.
+                path.rename(tmp_path / path.name)
+                path.symlink_to(path.name)
             cluster.expect_exit(0, 0, "find-payment", "--bank", 0, "--reference", reference)
-            saved.replace(path)
+            for path in unreadable_paths:
+                (tmp_path / path.name).replace(path)
 
 
 def test_change_of_an_abandoned_chain_stops_the_start_and_no_archive_restores_it(tmp_path):

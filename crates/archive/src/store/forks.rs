@@ -17,7 +17,7 @@ use crate::{ArchiveReader, ArchiveStore, HeightSet, Heights, SegmentCatalog};
 
 /// They mostly wait for reads.
 const THREAD_COUNT: usize = 16;
-/// More read errors in a search for a newer segment suggest that the whole location is down.
+/// After more read errors, a search for a newer segment uses only the listing, since each can take a timeout.
 const MAX_UNREADABLE_FOOTERS: usize = 4;
 
 impl ArchiveStore {
@@ -74,6 +74,10 @@ impl ArchiveStore {
             while let Some(segment) = (self.find_segment(last_height + 1))
                 .map_err(|error| ReadError::Unavailable { cause: error.to_string() })?
             {
+                last_height = segment.last_height;
+                if errors.len() > MAX_UNREADABLE_FOOTERS {
+                    continue;
+                }
                 let reader = SegmentReader::new(self.open_source(segment), cluster_id, segment);
                 match allow_loss(reader.read_description(SegmentFile::Blocks)) {
                     Ok(Some(footer)) if footer.last_time >= restoration.unix_time => {
@@ -88,10 +92,8 @@ impl ArchiveStore {
                         has_old_block |= footer
                             .is_some_and(|own| Some(own.last_time) > restoration.repeated_time)
                     }
-                    Err(error) if errors.len() < MAX_UNREADABLE_FOOTERS => errors.push(error),
-                    Err(error) => return Err(error),
+                    Err(error) => errors.push(error),
                 }
-                last_height = segment.last_height;
             }
             if comparable.contains(&last_height) {
                 continue;

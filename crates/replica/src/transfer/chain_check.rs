@@ -105,8 +105,9 @@ impl ChainCheck {
             context.now < *self.started_at.get_or_insert(context.now) + CONNECTION_TIMEOUT;
         self.is_unconfirmed = self.is_abandoned
             || (consistent_count < threshold && (other_count >= threshold || is_connecting));
-        self.may_download =
-            !self.is_unconfirmed && (consistent_count >= threshold || other_count == 0);
+        // A live member is not counted until its progress is current, and must not supply blocks before.
+        let required_count = if other_count == 0 { 1 } else { threshold };
+        self.may_download = !self.is_unconfirmed && consistent_count >= required_count;
     }
 
     pub fn handle_response(
@@ -146,5 +147,29 @@ impl ChainCheck {
         {
             context.run_task(Task::MarkChainAsAbandoned);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::transfer::download_tests::create_context;
+
+    /// B5302. After a reset of its link, a member is live before its progress is current.
+    #[test]
+    fn observer_downloads_nothing_until_a_member_has_confirmed_its_chain() {
+        let (mut context, mut check) = (create_context(), ChainCheck::new(10));
+        check.advance_check(&mut context, 5);
+        context.now += CONNECTION_TIMEOUT;
+        context.peers.get_peer_mut(1).heard_at = context.now;
+        check.advance_check(&mut context, 5);
+        assert!(!check.is_unconfirmed && !check.may_download);
+
+        context.peers.get_peer_mut(1).is_progress_current = true;
+        check.advance_check(&mut context, 5);
+        let probe = HeaderProbe { peer: 1, link_count: 0, height: 5 };
+        check.handle_comparison(&mut context, probe, false);
+        check.advance_check(&mut context, 5);
+        assert!(check.may_download);
     }
 }
