@@ -3,7 +3,8 @@
 This page compares 9c8da1c2 with 0.5.0. Later commits are not measured. It calls a difference a cost only if the ranges of the two commits' three runs do not overlap. The sizes of the differences are those of the medians.
 
 **A gateway's payment with a `TxId` and no UETR takes three times as long.** At 2,000 a second and a round trip of 200 ms, its pacs.002 comes after 1,232 ms instead of 418 at p50.
-**At 15,000 such payments a second, all three runs of 0.6.0 failed,** and all three of 0.5.0 succeeded. Their error was not kept. In one later run of b88807f1, on a busy machine, the gateway refused a payment as `overload`, with status 429.
+**At 15,000 such payments a second, all three runs of 0.6.0 failed,** and all three of 0.5.0 succeeded. Their error was not kept. Later, on a busy machine, b88807f1 refused payments as `overload`, with status 429, in one run at 15,000 a second and in all four at 5,000.
+With UETRs at 5,000, one run there succeeded and one exceeded a timeout of 60 s. Why the gateway counts as overloaded was not traced.
 
 **With a UETR, both gateways take more CPU time.** The payer's takes 297 µs a message instead of 282 (5% more), and the payee's 50 instead of 44 (14% more).
 The payee's event comes 3 ms later at p50, and the pacs.002 no later.
