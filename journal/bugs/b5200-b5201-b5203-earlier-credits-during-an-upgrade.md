@@ -25,7 +25,7 @@ With that state in each client, it took 25 s, because a gateway uses several in 
 
 **Cost.** A replica that returns after a second of silence can be skipped for one more second. That matters only if it alone retains the earlier credit, and the home replica has pruned it or lies.
 
-**Still open.** With a home replica of 0.5.0, each search still waits, since the silent replica may be the only one that searches. `a_silent_replica_does_not_delay_each_search_of_a_home_replica_of_0_5_0` is expected to fail.
+**Still open.** With a home replica of 0.5.0, each search still waits, since the silent replica may be the only one that searches. That is a regression if the other three are upgraded: the finder of B5400 got 372 of 600 returns `PDNG`, and none with an earlier build. `a_silent_replica_does_not_delay_each_search_of_a_home_replica_of_0_5_0` is expected to fail.
 
 ## Tests
 
