@@ -6,6 +6,9 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatistics {
     pub connected: bool,
+    /// The negotiated version. It is meaningful only while `connected` is set.
+    #[serde(default)]
+    pub link_version: wulan_types::LinkVersion,
     /// Median of the last five round-trip samples, or 0 before the first connection.
     pub round_trip_us: u64,
     /// Recent loss of the packets that this replica sends, in parts per million.

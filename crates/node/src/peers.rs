@@ -117,7 +117,12 @@ impl Peers {
             let byte_count = (bytes.len() * recipients.len()) as u64;
             self.counters.sent_message_bytes.get_or_create(&label).inc_by(byte_count);
         }
-        Outgoing::new(recipients, priority, bytes.into())
+        Outgoing {
+            recipients,
+            priority,
+            message: bytes.into(),
+            link_versions: message.get_link_versions(),
+        }
     }
 
     pub fn get_measurements(&self) -> Vec<LinkMeasurement> {
@@ -131,6 +136,7 @@ impl Peers {
                 is_connected: link.connected || peer == roster.own_node,
                 round_trip_us: link.round_trip_us,
                 loss_ppm: link.loss_ppm,
+                link_version: if link.connected { link.link_version } else { 0 },
             })
             .collect()
     }

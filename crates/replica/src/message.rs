@@ -64,7 +64,7 @@ pub enum PeerMessage {
         nonce: Digest,
     },
     EarlyReceipt(crate::EarlyReceiptMessage),
-    /// The lowest runs of the sender's archive, for the fault margin. Release 0.5.0 cannot decode it.
+    /// The lowest runs of the sender's archive, for the fault margin.
     ArchivedHeights(Vec<wulan_types::HeightRange>),
 }
 
@@ -99,6 +99,11 @@ impl PeerMessage {
             Self::TransferResponse { .. } => "catch_up",
             _ => "other",
         }
+    }
+
+    /// Returns the versions of the links that carry the message. Any other link drops it.
+    pub fn get_link_versions(&self) -> std::ops::RangeInclusive<wulan_types::LinkVersion> {
+        wulan_types::LINK_VERSIONS
     }
 
     /// Returns the message's priority on a link.

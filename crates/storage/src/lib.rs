@@ -37,4 +37,4 @@ pub use store::{Store, VoteStore};
 /// The earliest version of the disk format that this crate reads and writes.
 pub const BASE_FORMAT_VERSION: u32 = 5;
 /// The latest one. A directory gets it with the rules of that version, whose snapshots have new items.
-pub const FORMAT_VERSION: u32 = 6;
+pub const FORMAT_VERSION: u32 = 7;

@@ -100,6 +100,9 @@ pub struct LinkMeasurement {
     pub is_connected: bool,
     pub round_trip_us: Micros,
     pub loss_ppm: u32,
+    /// The negotiated version, or 0 if it is unknown. The peer may restart with another release at any time.
+    #[serde(default)]
+    pub link_version: crate::LinkVersion,
 }
 
 /// How busy a replica's own links are.

@@ -10,12 +10,15 @@ pub type RulesVersion = u16;
 /// The lowest rules version that a replica executes. The `migration` crate converts earlier states.
 pub const BASE_RULES_VERSION: RulesVersion = 5;
 /// The latest rules version that this program executes.
-pub const LATEST_RULES_VERSION: RulesVersion = 6;
+pub const LATEST_RULES_VERSION: RulesVersion = 7;
 
 /// Numbers the messages between replicas. A link uses the highest version that both ends support.
 pub type LinkVersion = u16;
 /// The link versions that this program supports.
-pub const LINK_VERSIONS: RangeInclusive<LinkVersion> = 5..=5;
+pub const LINK_VERSIONS: RangeInclusive<LinkVersion> = BASE_LINK_VERSION..=LATEST_LINK_VERSION;
+/// The only link version of the previous release.
+pub const BASE_LINK_VERSION: LinkVersion = 5;
+pub const LATEST_LINK_VERSION: LinkVersion = 6;
 
 /// The first epoch after a migration exceeds that of the last legacy block by this much, so that
 /// no legacy vote has such an epoch.

@@ -435,6 +435,7 @@ impl Cluster {
             is_connected: self.processes.contains_key(&bank),
             round_trip_us: STEP,
             loss_ppm: 0,
+            link_version: wulan_types::LATEST_LINK_VERSION,
         };
         let environment = Environment {
             links: self.sample.banks.iter().copied().map(measure_link).collect(),

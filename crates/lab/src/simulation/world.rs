@@ -291,6 +291,7 @@ impl<'a> World<'a> {
                     is_connected: true,
                     round_trip_us: previous.midpoint(sample),
                     loss_ppm: (link.loss_fraction * 1e6) as u32,
+                    link_version: wulan_types::LATEST_LINK_VERSION,
                 };
             }
             measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;

@@ -41,8 +41,11 @@ impl Watch {
 
     fn run_step(&mut self, leader: ReplicaId, get_lane_delay_ms: &dyn Fn(ReplicaId) -> Micros) {
         self.now += STEP_US;
-        let link =
-            LinkMeasurement { is_connected: true, round_trip_us: self.round_trip_us, loss_ppm: 0 };
+        let link = LinkMeasurement {
+            is_connected: true,
+            round_trip_us: self.round_trip_us,
+            ..Default::default()
+        };
         let (mut links, cpu_permille) = (vec![link; REPLICA_COUNT], self.cpu_permille);
         links[..self.distant_count].iter_mut().for_each(|link| link.round_trip_us += 100_000);
         self.monitor.set_environment(&Environment {

@@ -305,6 +305,7 @@ impl Cluster {
                 is_connected: true,
                 round_trip_us: self.measured_round_trip + 2 * (distance + replica.distance),
                 loss_ppm: 0,
+                link_version: wulan_types::LATEST_LINK_VERSION,
             }));
             links[id].round_trip_us = 0;
             let environment = Environment {

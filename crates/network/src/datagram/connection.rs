@@ -88,7 +88,8 @@ impl Connection {
     }
 
     pub fn get_statistics(&self, now: Micros) -> LinkStatistics {
-        LinkStatistics { packet_bytes: self.packet_bytes, ..self.link.get_statistics(now) }
+        let Self { packet_bytes, link_version, .. } = *self;
+        LinkStatistics { packet_bytes, link_version, ..self.link.get_statistics(now) }
     }
 
     pub fn handle_quic_event(&mut self, polling: &PollContext, event: ConnectionEvent) {

@@ -38,8 +38,6 @@ struct State {
     /// Each frame with the time at which the emulator releases it.
     queue: VecDeque<(Micros, Frame)>,
     has_overflowed: bool,
-    /// Of the latest handshake.
-    link_version: wulan_types::LinkVersion,
     /// When the acceptor last wrote.
     received_at: Micros,
     path: EmulatedPath,
@@ -59,7 +57,6 @@ impl Channel {
         let state = Mutex::new(State {
             queue: VecDeque::new(),
             has_overflowed: false,
-            link_version: 0,
             received_at: 0,
             path: EmulatedPath::new(peer_index, rand::random()),
             statistics: LinkStatistics::default(),
@@ -75,7 +72,8 @@ impl Channel {
         let mut state = self.state.lock();
         if state.statistics.queued_bytes >= self.context.config.options.queue_bytes as u64 {
             state.has_overflowed = true;
-        } else if state.statistics.connected && outgoing.link_versions.contains(&state.link_version)
+        } else if state.statistics.connected
+            && outgoing.link_versions.contains(&state.statistics.link_version)
         {
             self.push_frame(&mut state, Frame::Message(outgoing.message.clone()), conditions);
         }
@@ -159,7 +157,7 @@ impl Channel {
             // The acceptor's first byte shows that it accepted this replica's certificate.
             stream.read_u8().await?;
             let version = stream.get_ref().1.alpn_protocol().and_then(tls::parse_link_version);
-            self.state.lock().link_version =
+            self.state.lock().statistics.link_version =
                 version.ok_or_else(|| io::Error::other("the peer has selected no link version"))?;
             Ok(stream)
         };

@@ -25,7 +25,8 @@ fn each_link_carries_the_messages_of_its_highest_common_version() {
         };
         let outgoing = [(7..=7, 2), (6..=6, 1), (5..=5, 0)].map(create_outgoing);
         replicas[3].network.send(outgoing.into());
-        for (index, expected_index) in [(0, 1), (1, 0), (2, 1)] {
+        for (index, expected_index, link_version) in [(0, 1, 6), (1, 0, 5), (2, 1, 6)] {
+            assert_eq!(replicas[3].get_link(index as u16).link_version, link_version);
             replicas[index].expect_messages([(3, messages[expected_index].clone())]);
         }
     }
@@ -34,6 +35,6 @@ fn each_link_carries_the_messages_of_its_highest_common_version() {
 #[test]
 fn peer_without_a_common_version_is_refused() {
     for options in list_options() {
-        check_refusal(&options, 1, |config, _| config.link_versions = 6..=7);
+        check_refusal(&options, 1, |config, _| config.link_versions = 7..=8);
     }
 }

@@ -73,7 +73,8 @@ fn request_to_a_silent_peer_expires_whatever_the_round_trip_was() {
     use wulan_types::{LinkMeasurement, SECOND};
 
     let mut context = create_context();
-    let link = LinkMeasurement { is_connected: true, round_trip_us: 5 * SECOND, loss_ppm: 0 };
+    let link =
+        LinkMeasurement { is_connected: true, round_trip_us: 5 * SECOND, ..Default::default() };
     context.environment.links.fill(link);
     for peer in [1, 2] {
         let request = crate::TransferRequest::SnapshotCertificate;

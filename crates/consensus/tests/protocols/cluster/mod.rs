@@ -163,8 +163,11 @@ impl Cluster {
     /// Adds a node with the key of member `own_id`.
     pub fn add_node(&mut self, own_id: ReplicaId) {
         let replica_count = self.keys.committee.get_size();
-        let link =
-            LinkMeasurement { is_connected: true, round_trip_us: 2 * self.delay, loss_ppm: 0 };
+        let link = LinkMeasurement {
+            is_connected: true,
+            round_trip_us: 2 * self.delay,
+            ..Default::default()
+        };
         let host = TestHost {
             own_id,
             environment: Environment { links: vec![link; replica_count], ..Environment::default() },

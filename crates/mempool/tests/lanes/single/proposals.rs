@@ -60,8 +60,11 @@ fn payload_but_no_heartbeat_waits_until_a_live_proposal_covers_it() {
 #[test]
 fn delayed_lane_waits_one_fetch_after_certification() {
     let mut fixture = Fixture::new(MempoolConfig::default());
-    let link =
-        LinkMeasurement { is_connected: true, round_trip_us: 100 * MILLISECOND, loss_ppm: 0 };
+    let link = LinkMeasurement {
+        is_connected: true,
+        round_trip_us: 100 * MILLISECOND,
+        ..Default::default()
+    };
     fixture
         .mempool
         .set_environment(&Environment { links: vec![link; 4], ..Environment::default() });
@@ -80,7 +83,7 @@ fn delayed_lane_waits_one_fetch_after_certification() {
 }
 
 fn create_environment(round_trip_us: Micros) -> Environment {
-    let link = LinkMeasurement { is_connected: true, round_trip_us, loss_ppm: 0 };
+    let link = LinkMeasurement { is_connected: true, round_trip_us, ..Default::default() };
     Environment { links: vec![link; 4], ..Environment::default() }
 }
 
