@@ -13,7 +13,7 @@ use crate::cpu_monitor::CpuMonitor;
 use crate::rate::{ProgressClock, update_average};
 use crate::replication::ReplicationSelector;
 use crate::timing::Timing;
-use crate::{MempoolConfig, Message, Output};
+use crate::{Inputs, MempoolConfig, Message, Output};
 
 /// Bounds the effect of one pause of the host.
 const MAX_EGRESS_DELAY_SAMPLE: Micros = 100 * MILLISECOND;
@@ -46,9 +46,8 @@ pub struct Context {
     high_load_until: Micros,
     pub ack_queue: AckQueue,
     pub replication: ReplicationSelector,
-    /// The member that proposes next.
-    pub leader: Option<ReplicaId>,
-    /// Whether that member stays the leader, and proposes uncertified tips.
+    pub inputs: Inputs,
+    /// Whether [`Inputs::leader`] stays the leader, and proposes uncertified tips.
     pub has_optimistic_leader: bool,
     pub progress: ProgressClock,
     /// The mean of [`Environment::egress_permille`] over about 0.4 s.
@@ -81,7 +80,7 @@ impl Context {
             high_load_until: 0,
             ack_queue: AckQueue::default(),
             replication: ReplicationSelector::default(),
-            leader: None,
+            inputs: Inputs::default(),
             mean_egress_permille: 0,
             thin_until: 0,
             mean_egress_delay: 0,
@@ -126,6 +125,10 @@ impl Context {
     /// Returns whether CPU time or the uplink has recently been scarce.
     pub fn is_loaded(&self) -> bool {
         self.now < self.thin_until
+    }
+
+    pub fn lacks_space(&self) -> bool {
+        self.environment.is_disk_full || self.inputs.is_over_quota
     }
 
     pub fn get_egress_delay_ms(&self) -> u8 {

@@ -10,16 +10,15 @@ mod config;
 mod context;
 mod cpu_monitor;
 mod fetch;
+mod ingress;
+mod inputs;
 mod lane;
 mod mempool;
 mod message;
-mod producer;
 mod propagation;
 mod rate;
 mod replication;
 mod request_index;
-mod routing;
-mod sending;
 mod timing;
 
 use std::sync::Arc;
@@ -29,10 +28,10 @@ use wulan_types::{Batch, Evidence, Observation, Recipients, ReplicaId, Request, 
 pub use acks::TaggedAcks;
 pub use coding::{CodingResult, CodingTask};
 pub use config::MempoolConfig;
+pub use ingress::{AdmissionState, compute_excess_rate};
+pub use inputs::Inputs;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
-pub use producer::compute_excess_rate;
-pub use routing::AdmissionState;
 pub use timing::TickState;
 
 /// The state of one lane after the replica's executed prefix.

@@ -149,7 +149,7 @@ impl IdleDetector {
             self.record_activity(context);
         }
         self.is_idle = now > self.active_until && (self.is_idle || !activity.has_pending_work);
-        mempool.set_idle(self.is_idle);
+        mempool.update_inputs(|inputs| inputs.is_idle = self.is_idle);
         if self.is_idle && !activity.has_pending_work {
             self.unoccupied_at = now;
         }
@@ -193,7 +193,9 @@ impl IdleDetector {
         mempool: &mut Mempool,
         state: &ChainState,
     ) {
-        mempool.set_requests_paused(self.is_ledger_time_stale(context, state));
+        mempool.update_inputs(|inputs| {
+            inputs.are_requests_paused = self.is_ledger_time_stale(context, state)
+        });
         let lag_target = find_lag_target(state, context.get_unix_time());
         // Each queued batch lowers its lane again, so one control must raise all such lanes.
         let is_repeated = !self.is_idle && lag_target.is_some() && !self.is_in_outage(context.now);

@@ -42,9 +42,6 @@ struct Source {
 }
 
 pub struct Fetcher {
-    /// Whether this replica is far behind. Catch-up then downloads the batches that it lacks, and
-    /// the repair rebuilds their shards later.
-    pub is_catching_up: bool,
     sources: Vec<Source>,
     requests: BTreeMap<ReplicaId, Vec<FetchRange>>,
     /// The batches whose owners are to be asked for their signatures.
@@ -66,7 +63,6 @@ impl Fetcher {
             shards: RecentBatches::new(STAGING_MEMORY),
         });
         Self {
-            is_catching_up: false,
             sources: sources.collect(),
             requests: BTreeMap::new(),
             signature_requests: Vec::new(),
@@ -127,7 +123,7 @@ impl Fetcher {
         lane: &mut Lane,
         min_need: Need,
     ) {
-        let min_need = if self.is_catching_up { Need::Blocking } else { min_need };
+        let min_need = if context.inputs.is_catching_up { Need::Blocking } else { min_need };
         for tip in lane.list_due_tips(context.now) {
             let Some(need) = lane.get_need(tip) else { continue };
             let is_allowed = need >= min_need && lane.has_capacity(context, tip, Some(need));
@@ -212,7 +208,7 @@ impl Fetcher {
                 (
                     !ackers.contains(peer),
                     // A correct leader has what it proposes, so it is not blamed for faulty ackers.
-                    fetch.attempt_count == 0 || context.leader != Some(peer),
+                    fetch.attempt_count == 0 || context.inputs.leader != Some(peer),
                     context.now >= context.get_silence_time(peer),
                     !source.throttle.is_ready(context.now),
                     -peer_table[peer].reliability,

@@ -8,8 +8,8 @@ use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory, compute_form_memo
 use crate::context::Context;
 use crate::fetch::RecentBatches;
 use crate::fetch::{FETCH_BURST, MAX_RANGES_PER_MESSAGE};
+use crate::ingress::Sender;
 use crate::lane::{Lane, convert_to_compact, get_parent_tip};
-use crate::sending::Sender;
 use crate::{FetchRange, Message};
 
 /// What a fetch is charged for each range, even if it finds nothing.

@@ -33,7 +33,8 @@ impl Fetcher {
         let mut next_due_at = Micros::MAX;
         let timeout = context.timing.get_fetch_timeout(0);
         for pending in lane.batches.values_mut() {
-            let is_needed = pending.is_admitted && (pending.is_awaited || !self.is_catching_up);
+            let is_needed =
+                pending.is_admitted && (pending.is_awaited || !context.inputs.is_catching_up);
             if !is_needed || !pending.needs_payload() {
                 continue;
             }

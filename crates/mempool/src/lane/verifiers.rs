@@ -46,7 +46,7 @@ impl Lane {
     pub(super) fn get_verification_delay(&self, context: &Context, batch: &Batch) -> Micros {
         // A leader that verifies proposes one message delay sooner.
         let is_leader =
-            context.leader == Some(context.keyring.own_id) && context.has_optimistic_leader;
+            context.inputs.leader == Some(context.keyring.own_id) && context.has_optimistic_leader;
         let is_chosen = match is_leader {
             true => !context.cpu.is_exhausted() && !context.timing.is_verifier_queueing(),
             false => batch.header.value.get_signature_code().is_some(),

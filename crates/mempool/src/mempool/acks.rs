@@ -31,8 +31,12 @@ impl Mempool {
         {
             return;
         }
-        self.sender.record_deliveries(context, from, deliveries.into_iter().take(MAX_DELIVERIES));
-        self.router.record_status(context.now, from, lane_status);
+        self.ingress.sender.record_deliveries(
+            context,
+            from,
+            deliveries.into_iter().take(MAX_DELIVERIES),
+        );
+        self.ingress.record_status(context.now, from, lane_status);
         let (acker, max_count) =
             (Author { incarnation, ..author }, MAX_ACKS_PER_LANE * lanes.len());
         for id in acks.iter().take(max_count) {
@@ -64,7 +68,10 @@ impl Mempool {
             let message = Message::from_acks(
                 acks.to_vec(),
                 self.get_ack_incarnation(),
-                self.address_status(self.get_lane_status(), peer),
+                self.address_status(
+                    self.ingress.get_lane_status(&self.context, self.get_own_lane()),
+                    peer,
+                ),
             );
             self.context.send_message(peer, message);
         }
@@ -72,7 +79,10 @@ impl Mempool {
 
     /// Completes `status` for the receiver `peer`.
     fn address_status(&self, status: LaneStatus, peer: ReplicaId) -> LaneStatus {
-        LaneStatus { is_receiver_slow: self.sender.get_slow_peers().contains(peer), ..status }
+        LaneStatus {
+            is_receiver_slow: self.ingress.sender.get_slow_peers().contains(peer),
+            ..status
+        }
     }
 
     fn get_ack_incarnation(&self) -> u64 {
@@ -124,7 +134,10 @@ impl Mempool {
         // The stalled lanes' acks take less than the other half of a message.
         let chunk_length = MAX_ACKS_PER_LANE / 2 * self.lanes.len();
         let (excess, acks) = acks.split_at(acks.len().saturating_sub(chunk_length));
-        let (incarnation, lane_status) = (self.get_ack_incarnation(), self.get_lane_status());
+        let (incarnation, lane_status) = (
+            self.get_ack_incarnation(),
+            self.ingress.get_lane_status(&self.context, self.get_own_lane()),
+        );
         let unix_time = self.context.environment.get_unix_time(self.context.now);
         for peer in self.context.keyring.get_peers() {
             excess.chunks(chunk_length).for_each(|chunk| self.send_digests(peer, chunk));
@@ -159,7 +172,7 @@ impl Mempool {
     /// An owner announces its digests, and a leader is timed on tips that an owner may withhold from it.
     fn needs_digest(&self, peer: ReplicaId, lane: &Lane) -> bool {
         lane.owner == self.context.keyring.own_id
-            || self.context.leader == Some(peer)
+            || self.context.inputs.leader == Some(peer)
             || lane.tags.has_digest_request(self.context.now, peer)
     }
 }

@@ -25,7 +25,7 @@ impl Mempool {
             }
         }
         if id.lane == self.context.keyring.own_id {
-            self.producer.raise_tip(id.get_tip());
+            self.ingress.raise_own_tip(id.get_tip());
         }
     }
 
@@ -43,7 +43,7 @@ impl Mempool {
     /// Stops or resumes the own batches for `peer`, which discards them while it is far behind.
     pub fn set_peer_paused(&mut self, peer: ReplicaId, is_paused: bool) {
         let own_lane = &self.lanes[usize::from(self.context.keyring.own_id)];
-        self.sender.set_peer_paused(&self.context, own_lane, peer, is_paused);
+        self.ingress.sender.set_peer_paused(&self.context, own_lane, peer, is_paused);
     }
 
     /// Returns whether a lane discards its owner's next batch.
@@ -169,7 +169,7 @@ impl Mempool {
     /// Returns the least need for which a batch of `owner`'s lane is taken from other members.
     /// A passive replica must not refill its own lane, because that would hide an old disk.
     fn get_min_need(&self, owner: ReplicaId) -> Need {
-        let is_passive = owner == self.context.keyring.own_id && !self.producer.is_producing();
+        let is_passive = owner == self.context.keyring.own_id && !self.ingress.is_producing();
         if is_passive { Need::Blocking } else { Need::Announced }
     }
 
@@ -187,11 +187,6 @@ impl Mempool {
                 _ => return,
             }
         }
-    }
-
-    /// Sets whether this replica is so far behind that it leaves most missing batches to catch-up.
-    pub fn set_catching_up(&mut self, is_catching_up: bool) {
-        self.fetcher.is_catching_up = is_catching_up;
     }
 
     pub(super) fn fetch_missing_batches(&mut self, peer_table: &mut PeerTable) {
@@ -239,7 +234,9 @@ impl Mempool {
     pub fn handle_coding_result(&mut self, now: Micros, result: CodingResult) {
         self.context.set_time(now);
         match result {
-            CodingResult::Encoded { id, forms } => self.sender.add_shard_forms(id.get_tip(), forms),
+            CodingResult::Encoded { id, forms } => {
+                self.ingress.sender.add_shard_forms(id.get_tip(), forms)
+            }
             CodingResult::Recovered { id, share } => {
                 let lane = &mut self.lanes[usize::from(id.lane)];
                 if let Some((pending, share)) = lane.batches.get_mut(&id.get_tip()).zip(share) {

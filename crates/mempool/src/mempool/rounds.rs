@@ -16,8 +16,7 @@ impl Mempool {
     ) -> Vec<BatchId> {
         self.context.set_time(now);
         let (now, own_index) = (self.context.now, self.get_own_index());
-        self.producer.seal_round(&mut self.context, &mut self.lanes[own_index], is_closing);
-        self.encode_sealed_batches();
+        self.ingress.seal_round(&mut self.context, &mut self.lanes[own_index], is_closing);
         // Every vote would wait for own batches that queue on their way to the peers.
         let own_lane = &mut self.lanes[own_index];
         if self.context.is_egress_queueing() {
@@ -33,9 +32,9 @@ impl Mempool {
                 lane.ordering.find_certified_tip(now)?
             } else if self.context.is_loaded() {
                 // Most voters then wait for the verifiers' acks, which take one delay more than the header.
-                self.limit_own_tip(self.producer.find_disseminated_tip(&self.context).0?)
+                self.limit_own_tip(self.ingress.find_disseminated_tip(&self.context)?)
             } else {
-                self.limit_own_tip(self.producer.get_tip())
+                self.limit_own_tip(self.ingress.get_own_tip())
             };
             (lane.is_pending(tip) && !lane.is_closed).then(|| lane.get_batch_id(tip))
         };

@@ -143,7 +143,7 @@ impl Cluster {
         let create_replica = |id| {
             let mut mempool = Mempool::new(keys.create_keyring(id), config.clone(), &[]);
             mempool.set_producing(0, true);
-            mempool.set_leader(0);
+            mempool.update_inputs(|inputs| inputs.leader = Some(0));
             Replica {
                 mempool,
                 peer_table: wulan_types::PeerTable::new(replica_count),
@@ -262,7 +262,7 @@ impl Cluster {
         replica.persisted = replica.disk.iter().map(|batch| (batch.id, batch.get_form())).collect();
         replica.inbox.clear();
         replica.is_up = true;
-        replica.mempool.set_leader(0);
+        replica.mempool.update_inputs(|inputs| inputs.leader = Some(0));
         replica.mempool.set_producing(self.now, true);
         for peer in self.keys.committee.get_ids() {
             self.replicas[usize::from(id)].mempool.handle_connected(self.now, peer);

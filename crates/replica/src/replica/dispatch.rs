@@ -342,7 +342,8 @@ impl Replica {
     }
 
     fn accepts_forwarded_request(&self, request: &Request) -> bool {
-        let (ledger, refused_banks) = (&self.executor.ledger, self.mempool.get_refused_banks());
+        let (ledger, refused_banks) =
+            (&self.executor.ledger, &self.mempool.get_inputs().refused_banks);
         let is_refused = |bank| refused_banks.contains(&bank);
         matches!(ledger.check_admission(request), Admission::New)
             && (refused_banks.is_empty()

@@ -34,9 +34,10 @@ impl Replica {
         let (context, state) = (&mut self.context, &self.executor.state);
         context.unavailable_heights = state.history.list_excluded_heights();
         self.history.poll(context, &state.history, certified_height, watermark);
-        self.mempool.set_over_quota(state.history.is_lane_over_quota(context.keyring.own_id));
+        let is_over_quota = state.history.is_lane_over_quota(context.keyring.own_id);
+        self.mempool.update_inputs(|inputs| inputs.is_over_quota = is_over_quota);
         if let Some(banks) = self.history.update_refused_banks(context, &state.history) {
-            self.mempool.set_refused_banks(banks);
+            self.mempool.update_inputs(|inputs| inputs.refused_banks = banks);
         }
         if self.membership.is_admitted() && !self.is_behind {
             for control in self.history.reporter.create_controls(context, state) {
@@ -161,7 +162,7 @@ impl Replica {
             closed_height: state.get_closed_height(),
             excluded_heights: state.list_excluded_heights().into_iter().map(Into::into).collect(),
             retained_bytes: state.count_retained_bytes(),
-            refused_banks: self.mempool.get_refused_banks().iter().copied().collect(),
+            refused_banks: self.mempool.get_inputs().refused_banks.iter().copied().collect(),
             missing_block_count,
             missing_share_count,
             first_complete_height: incomplete_heights

@@ -416,7 +416,7 @@ impl TerminalService {
     ) {
         let max_height =
             certified_height + (MAX_LAG / block_interval.max(1)).max(MIN_LAG_BLOCK_COUNT);
-        mempool.set_lagging(context.is_cluster_above(max_height));
+        mempool.update_inputs(|inputs| inputs.is_lagging = context.is_cluster_above(max_height));
         let validity = context.genesis.parameters.validity_after_us;
         let (state, expired) = mempool.update_admission(ledger_time.saturating_sub(validity));
         if std::mem::replace(&mut self.admission, state) != state {

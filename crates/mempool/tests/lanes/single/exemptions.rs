@@ -21,7 +21,7 @@ fn submit_revocation(fixture: &mut Fixture, role: &str, bank: u16) -> bool {
 fn create_refusing_fixture() -> Fixture {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.mempool.set_producing(fixture.now, true);
-    fixture.mempool.set_refused_banks([0, 1, 4].map(BankId).into());
+    fixture.mempool.update_inputs(|inputs| inputs.refused_banks = [0, 1, 4].map(BankId).into());
     fixture
 }
 
@@ -95,7 +95,7 @@ fn lane_over_its_quota_keeps_to_the_excess_rate_at_any_heartbeat_interval() {
     let mut fixture =
         Fixture::new(MempoolConfig { heartbeat_interval_us: 1, ..MempoolConfig::default() });
     fixture.mempool.set_producing(fixture.now, true);
-    fixture.mempool.set_over_quota(true);
+    fixture.mempool.update_inputs(|inputs| inputs.is_over_quota = true);
     let (mut byte_count, mut request_count) = (0, 0);
     for _ in 0..DURATION_S * 500 {
         (0..BANK_COUNT).for_each(|bank| _ = submit_revocation(&mut fixture, "admin", bank));

@@ -142,13 +142,13 @@ fn executed_batch_outlasts_the_retention_until_its_block_is_certified() {
         Fixture::new(MempoolConfig { retention_bytes: 0, ..MempoolConfig::default() });
     let first = fixture.create_batch(1, Tip::default());
     let second = fixture.create_batch(1, first.id.get_tip());
-    fixture.mempool.set_uncertified_block_count(2);
+    fixture.mempool.update_inputs(|inputs| inputs.uncertified_block_count = 2);
     for batch in [&first, &second] {
         fixture.store_batch(batch);
         fixture.advance_lane(1, batch.id.get_tip(), false);
         fixture.run_iteration(60 * SECOND);
     }
-    fixture.mempool.set_uncertified_block_count(3);
+    fixture.mempool.update_inputs(|inputs| inputs.uncertified_block_count = 3);
     for expected in [vec![second.id, first.id], vec![second.id], vec![]] {
         fixture.advance_lane(1, second.id.get_tip(), false);
         fixture.fetch_batch(3, &second);
@@ -247,7 +247,7 @@ fn lagging_replica_leaves_missing_batches_to_catch_up() {
     let id = fixture.create_batch(1, Tip::default()).id;
     (1..4).for_each(|peer| fixture.receive_ack(peer, id));
     for is_catching_up in [true, false] {
-        fixture.mempool.set_catching_up(is_catching_up);
+        fixture.mempool.update_inputs(|inputs| inputs.is_catching_up = is_catching_up);
         assert_eq!(fixture.run_iteration(SECOND).fetched.is_empty(), is_catching_up);
     }
 }

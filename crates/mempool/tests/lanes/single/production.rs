@@ -90,7 +90,7 @@ fn full_disk_seals_only_what_can_free_it() {
 fn bank_over_its_quota_can_freeze_but_not_unfreeze() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     fixture.mempool.set_producing(fixture.now, true);
-    fixture.mempool.set_refused_banks([BankId(0)].into());
+    fixture.mempool.update_inputs(|inputs| inputs.refused_banks = [BankId(0)].into());
     let signer = fixture.keys.create_signer("admin", 0, 0);
     let account = wulan_types::AccountId { bank: BankId(0), number: 0 };
     let results = [false, true].map(|is_frozen| {

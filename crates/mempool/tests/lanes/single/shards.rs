@@ -127,12 +127,12 @@ fn restored_shard_is_acked_without_other_acks_and_served_until_its_block_is_cert
     fixture.mempool.handle_batch_verified(fixture.now, id, true);
     assert!(fixture.run_iteration(SECOND).acked.contains(&id));
 
-    fixture.mempool.set_uncertified_block_count(1);
+    fixture.mempool.update_inputs(|inputs| inputs.uncertified_block_count = 1);
     fixture.advance_lane(1, id.get_tip(), false);
     let range = FetchRange { tip: id, above_position: 0, needs_full_form: true };
     fixture.mempool.handle_message(fixture.now, 2.into(), Message::Fetch(vec![range]));
     assert_eq!(fixture.run_iteration(0).sent, [id]);
-    fixture.mempool.set_uncertified_block_count(0);
+    fixture.mempool.update_inputs(|inputs| inputs.uncertified_block_count = 0);
     fixture.mempool.handle_message(fixture.now, 3.into(), Message::Fetch(vec![range]));
     assert!(fixture.run_iteration(0).sent.is_empty());
 }
@@ -141,7 +141,7 @@ fn restored_shard_is_acked_without_other_acks_and_served_until_its_block_is_cert
 fn lagging_replica_fetches_only_the_shards_that_its_vote_needs() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
-    fixture.mempool.set_catching_up(true);
+    fixture.mempool.update_inputs(|inputs| inputs.is_catching_up = true);
     (2..4).for_each(|peer| fixture.receive_ack(peer, compact.id));
     assert!(fixture.store_batch(&compact).fetched.is_empty());
     assert!(fixture.run_iteration(SECOND).fetched.is_empty());

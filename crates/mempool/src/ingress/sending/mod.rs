@@ -14,9 +14,9 @@ use self::slow_peers::SlowPeerDetector;
 use self::verifiers::VerifierSelector;
 use self::window::SendWindow;
 use crate::context::Context;
+use crate::ingress::producer::PartyCopies;
 use crate::lane::{Lane, PendingBatch, get_tip_range};
 use crate::message::DeliveryTag;
-use crate::producer::PartyCopies;
 use crate::{CodingTask, Message, Output};
 
 /// A pending own batch that is synced.

@@ -49,7 +49,7 @@ impl VerifierSelector {
                 paused_peers.contains(peer) || context.now >= context.get_silence_time(peer);
             (is_absent, slow_peers.contains(peer), self.late_times[usize::from(peer)])
         });
-        let leader = context.leader.filter(|_| context.has_optimistic_leader);
+        let leader = context.inputs.leader.filter(|_| context.has_optimistic_leader);
         let verifiers: ReplicaSet =
             peers.into_iter().take(get_verifier_count(context) - 1).chain(leader).collect();
         for peer in context.keyring.get_peers().filter(|&peer| !verifiers.contains(peer)) {

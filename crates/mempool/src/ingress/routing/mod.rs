@@ -23,8 +23,8 @@ use self::window::LaneWindow;
 use crate::LaneStatus;
 use crate::config::{compute_batch_memory, compute_request_memory};
 use crate::context::Context;
+use crate::ingress::producer::Producer;
 use crate::lane::{Lane, PendingBatch, get_parent_tip};
-use crate::producer::Producer;
 use crate::rate::{RateMeter, compute_median};
 
 /// A lane without credit counts as live for this long after its latest batch.
@@ -49,7 +49,6 @@ pub struct Router {
     total_load: RateMeter,
     batch_times: Vec<Micros>,
     inactive_lanes: ReplicaSet,
-    is_lagging: bool,
     /// Whether this member sends or receives far more slowly than most. With a bare quorum all lanes
     /// are certified equally late, so nothing else shows which member should shed load.
     is_slow: bool,
@@ -76,7 +75,6 @@ impl Router {
             total_load: RateMeter::default(),
             batch_times: vec![0; replica_count],
             inactive_lanes: ReplicaSet::default(),
-            is_lagging: false,
             is_slow: false,
             near_peers: None,
             leadership: Leadership::Stable,
@@ -114,19 +112,15 @@ impl Router {
                 refused_banks,
                 is_cluster_queueing,
                 is_load_high,
-                is_lagging: self.should_shed_load(),
+                is_lagging: self.should_shed_load(context),
                 near_peers: self.near_peers,
             },
             expired,
         )
     }
 
-    pub fn set_lagging(&mut self, is_lagging: bool) {
-        self.is_lagging = is_lagging;
-    }
-
-    fn should_shed_load(&self) -> bool {
-        self.is_lagging || self.is_slow
+    fn should_shed_load(&self, context: &Context) -> bool {
+        context.inputs.is_lagging || self.is_slow
     }
 
     pub fn get_deliverable_memory(&self, context: &Context) -> usize {
@@ -157,13 +151,13 @@ impl Router {
         producer: &Producer,
         own_lane: &Lane,
     ) -> LaneStatus {
-        let grant = if self.should_shed_load() {
+        let grant = if self.should_shed_load(context) {
             0
         } else {
             self.compute_grant(context, producer, own_lane)
         };
         let ordering_round_trip =
-            (context.leader.filter(|_| self.leadership == Leadership::Stable))
+            (context.inputs.leader.filter(|_| self.leadership == Leadership::Stable))
                 .map_or(context.timing.base_round_trip, |leader| {
                     context.timing.get_base_round_trip(leader)
                 });

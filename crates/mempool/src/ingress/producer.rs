@@ -100,11 +100,6 @@ pub struct Producer {
     seal_at: Micros,
     heartbeat_at: Micros,
     sealed_at: Micros,
-    is_idle: bool,
-    are_requests_paused: bool,
-    /// Whether heartbeats and controls are sealed at their usual rate even on a full disk.
-    pub is_clock_needed: bool,
-    pub is_over_quota: bool,
     /// For each bank, at most one request that is sealed first, and although the lane lacks space.
     exempt_requests: VecDeque<(BankId, Request)>,
     exemption_limits: BTreeMap<BankId, IntervalLimit>,
@@ -130,10 +125,6 @@ impl Producer {
             seal_at: 0,
             heartbeat_at: 0,
             sealed_at: 0,
-            is_idle: false,
-            are_requests_paused: false,
-            is_clock_needed: false,
-            is_over_quota: false,
             exempt_requests: VecDeque::new(),
             exemption_limits: BTreeMap::new(),
             quiet_batch_count: 0,
@@ -174,16 +165,6 @@ impl Producer {
         }
     }
 
-    pub fn set_idle(&mut self, is_idle: bool) {
-        if std::mem::replace(&mut self.is_idle, is_idle) && !is_idle {
-            self.heartbeat_at = 0;
-        }
-    }
-
-    pub fn set_requests_paused(&mut self, is_paused: bool) {
-        self.are_requests_paused = is_paused;
-    }
-
     pub fn request_heartbeat(&mut self, now: Micros, min_age: Micros) {
         if now.saturating_sub(self.seal_at) >= min_age {
             self.heartbeat_at = 0;
@@ -202,15 +183,11 @@ impl Producer {
         self.is_producing && !lane.is_closed
     }
 
-    pub fn lacks_space(&self, context: &Context) -> bool {
-        context.environment.is_disk_full || self.is_over_quota
-    }
-
     /// Returns whether the lane seals only the rare heartbeats that let the history age.
     fn is_saving_space(&self, context: &Context) -> bool {
         // Pruning waits for attestations, so they are what frees a full disk.
         context.environment.is_disk_full
-            && !self.is_clock_needed
+            && !context.inputs.is_clock_needed
             && self.exempt_requests.is_empty()
             && !self.controls.iter().any(|queued| matches!(queued, Control::ArchivedHeight(_)))
     }
@@ -246,7 +223,7 @@ impl Producer {
 
     /// Returns the memory size of the lane and its queue, unless the lane is closed or its queue is full.
     pub fn get_used_memory(&self, context: &Context, lane: &Lane) -> Option<usize> {
-        (self.is_open(lane) && !self.lacks_space(context) && self.get_queue_space(context, 1) > 0)
+        (self.is_open(lane) && !context.lacks_space() && self.get_queue_space(context, 1) > 0)
             .then_some(lane.pending_memory + self.queued_memory)
     }
 
@@ -310,8 +287,8 @@ impl Producer {
     }
 
     fn can_seal_requests(&self, context: &Context, lane: &Lane) -> bool {
-        !self.are_requests_paused
-            && !self.lacks_space(context)
+        !context.inputs.are_requests_paused
+            && !context.lacks_space()
             && !self.requests.is_empty()
             && lane.pending_memory < context.limits.send_window
     }
@@ -330,7 +307,7 @@ impl Producer {
             self.sealed_at + IDLE_HEARTBEAT_INTERVAL
         } else if can_seal_requests
             || !self.controls.is_empty()
-            || (!self.exempt_requests.is_empty() && !self.are_requests_paused)
+            || (!self.exempt_requests.is_empty() && !context.inputs.are_requests_paused)
         {
             self.seal_at
         } else {
@@ -384,7 +361,7 @@ impl Producer {
         self.seal_at = self.seal_at.max(now + if is_quiet { 0 } else { interval });
         self.heartbeat_at = now + self.compute_heartbeat_delay(context, timestamp);
         self.throttle.charge_cost(now, context.limits.compute_batch_cost(&batch));
-        if self.is_over_quota {
+        if context.inputs.is_over_quota {
             let overhead_bytes = batch.get_full_length().saturating_sub(request_bytes);
             let rate = compute_overhead_rate(context.get_replica_count());
             self.throttle.charge_full_cost(now, compute_cost(overhead_bytes, rate));
@@ -407,7 +384,7 @@ impl Producer {
         let (mut requests, mut entry_replicas) =
             (Vec::with_capacity(capacity), Vec::with_capacity(capacity));
         let (mut byte_count, mut max_form_bytes) = (0, 0);
-        while !self.are_requests_paused
+        while !context.inputs.are_requests_paused
             && byte_count < context.limits.batch_bytes
             && max_form_bytes < MAX_PAYLOAD_BYTES
         {
@@ -431,8 +408,11 @@ impl Producer {
 
     /// Aligns heartbeats to Unix time, so that those of all lanes share one sync and one ack message.
     fn compute_heartbeat_delay(&self, context: &Context, unix_time: Micros) -> Micros {
-        let mut interval =
-            if self.is_idle { IDLE_HEARTBEAT_INTERVAL } else { context.timing.heartbeat_interval };
+        let mut interval = if context.inputs.is_idle {
+            IDLE_HEARTBEAT_INTERVAL
+        } else {
+            context.timing.heartbeat_interval
+        };
         if self.get_oldest_age(context.now)
             > STALLED_HEARTBEAT_INTERVAL + context.timing.get_base_latency()
         {
