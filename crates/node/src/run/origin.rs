@@ -83,16 +83,23 @@ fn record_restoration(storage: &Storage, restoration: Restoration) {
     }
 }
 
+/// Returns the height and the ledger time of the first retained block at or above `height`.
+fn find_retained_block(storage: &Storage, height: Height) -> Option<(Height, Micros)> {
+    storage.find_next_block(height.max(*storage.get_heights().start())).ok()?
+}
+
+fn read_ledger_time(storage: &Storage, height: Height) -> Option<Micros> {
+    find_retained_block(storage, height).filter(|block| block.0 == height).map(|block| block.1)
+}
+
 /// During a hold, new blocks keep the old ledger time, and may outnumber the abandoned ones. If
 /// several blocks have the time of block `height`, returns the interval that the ledger then skipped.
 fn find_skipped_time(storage: &Storage, start: Restoration, height: Height) -> Option<Restoration> {
-    let read_time = |height: Height| {
-        let block = storage.find_next_block(height.max(*storage.get_heights().start())).ok()??;
-        (block.0 == height).then_some(block.1)
-    };
+    let read_time = |height| read_ledger_time(storage, height);
     let time = read_time(height)?;
     let (first_height, last_height) = storage.find_heights(time..=time).ok()?.into_inner();
-    let next_time = read_time(last_height + 1).filter(|&own| own > time)?;
+    // `last_height` is `Height::MAX` while no later block is readable.
+    let next_time = read_time(last_height.checked_add(1)?).filter(|&next| next > time)?;
     (first_height < last_height && read_time(last_height)? == time).then_some(Restoration {
         height: first_height.min(start.height),
         ledger_height: first_height,
@@ -101,25 +108,30 @@ fn find_skipped_time(storage: &Storage, start: Restoration, height: Height) -> O
     })
 }
 
-/// Waits for the first block from after the `start`, and records it. Ledger time never decreases,
-/// so an archived block that is both higher and older shows a continuation from old copies.
-fn record_first_new_block(storage: &Storage, start: Restoration) {
-    let find_new_block = |height: Height| {
-        let block = storage.find_next_block(height.max(*storage.get_heights().start())).ok()??;
-        Some(block).filter(|&(height, time)| height > start.height && time >= start.unix_time)
+/// Returns the records of `start`, or `None` until a block from after it is stored. Ledger time never
+/// decreases, so an archived block that is both higher and older shows a continuation from old copies.
+fn list_restorations(storage: &Storage, start: Restoration) -> Option<Vec<Restoration>> {
+    // If the clock is behind the ledger, the blocks of a hold also exceed `start.unix_time`.
+    let stored_time = read_ledger_time(storage, start.height);
+    let min_time = start.unix_time.max(stored_time.map_or(0, |time| time.saturating_add(1)));
+    let find_new_block = |height| {
+        find_retained_block(storage, height)
+            .filter(|&(height, time)| height > start.height && time >= min_time)
     };
+    let latest = find_new_block(*storage.get_heights().end())?;
+    let heights = storage.find_heights(min_time..=Micros::MAX).ok();
+    let first = heights.and_then(|heights| find_new_block(*heights.start()));
+    let (height, unix_time) = first.unwrap_or(latest);
+    let skipped_times = (BTreeSet::from([start.height, height - 1]).into_iter())
+        .filter_map(|old_height| find_skipped_time(storage, start, old_height));
+    let restoration = Restoration { ledger_height: height - 1, unix_time, ..start };
+    Some(skipped_times.chain([restoration]).collect())
+}
+
+fn record_first_new_block(storage: &Storage, start: Restoration) {
     loop {
-        if let Some(latest) = find_new_block(*storage.get_heights().end()) {
-            let heights = storage.find_heights(start.unix_time..=Micros::MAX).ok();
-            let first = heights.and_then(|own| find_new_block(*own.start()));
-            let (height, unix_time) = first.unwrap_or(latest);
-            for old_height in BTreeSet::from([start.height, height - 1]) {
-                if let Some(restoration) = find_skipped_time(storage, start, old_height) {
-                    record_restoration(storage, restoration);
-                }
-            }
-            let restoration = Restoration { ledger_height: height - 1, unix_time, ..start };
-            return record_restoration(storage, restoration);
+        if let Some(restorations) = list_restorations(storage, start) {
+            return restorations.into_iter().for_each(|item| record_restoration(storage, item));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -171,4 +183,55 @@ fn snapshot_of_the_volume_has_the_birth_time() {
     file_system.sync_directory(Path::new("/")).unwrap();
     disk.lose_power(1.0);
     assert_eq!(file_system.read_file(path).unwrap(), b"7");
+}
+
+#[test]
+fn start_with_a_clock_behind_the_ledger_is_recorded_after_the_hold() {
+    use wulan_storage::history::{HistoryStore, StoredBlock};
+    use wulan_types::{Block, BlockCertificate, BlockDecision, BlockHeader, Digest, ProtocolKind};
+
+    let (directory, digest) = (tempfile::tempdir().unwrap(), Digest::default());
+    let config = wulan_storage::StorageConfig { reserve_bytes: Some(0), ..Default::default() };
+    let recovery = wulan_storage::Recovery::open_directory(directory.path(), digest, 0, config);
+    let storage = recovery.unwrap().get_store();
+    let store_block = |height, ledger_time| {
+        let header = BlockHeader {
+            height,
+            epoch: 0,
+            slot: height,
+            protocol: ProtocolKind::Pbft,
+            parent: digest,
+            cut_digest: digest,
+            ledger_time,
+            entry_count: 0,
+            entries_root: digest,
+            summary_digest: digest,
+            decision_digest: None,
+            ends_epoch: false,
+        };
+        let block = Arc::new(Block {
+            header: header.clone(),
+            cut: Default::default(),
+            batches: Vec::new(),
+            entries: Vec::new(),
+            net_positions: Vec::new(),
+            commitments: None,
+            decision: BlockDecision::Absent,
+        });
+        let certificate = BlockCertificate { header, signatures: Vec::new() };
+        let stored = StoredBlock { block, certificate, batches: Vec::new(), requests: Vec::new() };
+        assert!(storage.store_blocks(vec![stored]).unwrap());
+    };
+    let start = Restoration { height: 2, ledger_height: 2, unix_time: 30, repeated_time: None };
+    for (height, ledger_time) in [(1, 90), (2, 100), (3, 100), (4, 100)] {
+        store_block(height, ledger_time);
+        assert_eq!(list_restorations(&storage, start), None, "height {height}");
+    }
+    store_block(5, 110);
+    let skipped_time = Restoration { unix_time: 110, repeated_time: Some(100), ..start };
+    let first_block = Restoration { ledger_height: 4, unix_time: 110, ..start };
+    assert_eq!(
+        list_restorations(&storage, start),
+        Some(vec![skipped_time, skipped_time, first_block])
+    );
 }
