@@ -4,6 +4,7 @@ mod decoding;
 mod forms;
 mod layout;
 mod signatures;
+mod unhashed;
 
 use std::sync::Arc;
 
