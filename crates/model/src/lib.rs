@@ -3,6 +3,7 @@
 //! Each model has the product's rules, and takes at most one [`Defect`], which the search must find.
 //! `docs/model-checking.md` lists the abstractions and the bounds.
 
+pub mod announcements;
 pub mod lane;
 mod membership;
 pub mod references;
@@ -23,6 +24,17 @@ pub enum Defect {
     StaticTagKeys,
     /// A replica never asks for the digest behind tags that it cannot resolve.
     NoDigestRequest,
+
+    /// A quorum of acks certifies a batch, although only one replica may have it.
+    CertifiedByAcks,
+    /// f + 1 announcements do not make a replica announce.
+    NoAmplification,
+    /// An announcement counts although it rests on acks that are void at its receiver.
+    AnnouncementWithoutGenerations,
+    /// A batch stays available after a repair has voided an ack.
+    AvailabilityOutlivesRepair,
+    /// A replica never decodes its shard of an available batch.
+    AvailableBatchNeverDecoded,
 
     /// A rejoin also repairs a member that has sent acks for its next incarnation.
     PredictableIncarnation,

@@ -106,6 +106,14 @@ impl Membership {
         if self.members[usize::from(replica)].is_lagging { &self.previous } else { &self.granted }
     }
 
+    pub fn count_executed_repairs(&self, replica: ReplicaId) -> usize {
+        self.count_ordered_repairs() - usize::from(self.members[usize::from(replica)].is_lagging)
+    }
+
+    fn count_ordered_repairs(&self) -> usize {
+        self.members.iter().flat_map(|member| member.repairs).flatten().count()
+    }
+
     pub fn get_compromised_authors(&self) -> &[Author] {
         &self.compromised_authors
     }
@@ -113,8 +121,7 @@ impl Membership {
     /// Lists the possible steps of at most `repair_count` repairs, which run one at a time.
     pub fn list_steps(&self, repair_count: usize, defect: Option<Defect>) -> Vec<RepairStep> {
         let Some(member) = self.find_member_under_repair() else {
-            let ordered = self.members.iter().flat_map(|member| member.repairs).flatten();
-            if ordered.count() == repair_count {
+            if self.count_ordered_repairs() == repair_count {
                 return Vec::new();
             }
             return (self.list_faulty())

@@ -10,7 +10,7 @@ use super::{Replica, SlotModel, State};
 use crate::Defect;
 use crate::safe_value::{Ballot, Cut, Report, find_forced_cut};
 
-const CODED_CUT: Cut = Cut::First;
+pub(super) const CODED_CUT: Cut = Cut::First;
 
 pub const AVAILABILITY: &str = "correct replicas can decode a decided cut";
 pub const TAKEOVER: &str = "correct replicas can decode the cut that a correct leader must propose";
@@ -20,7 +20,7 @@ impl State {
         self.replicas.iter().filter(|replica| replica.has_shard).count()
     }
 
-    fn is_decodable(&self) -> bool {
+    pub(super) fn is_decodable(&self) -> bool {
         self.count_shards() >= get_data_shard_count(self.replicas.len())
     }
 
@@ -30,8 +30,8 @@ impl State {
 }
 
 impl SlotModel {
-    /// A proposal is its leader's vote, and may name a certified tip that the leader lacks. Any
-    /// replica may be the leader.
+    /// A vote needs the own shard or a quorum of acks, which [`crate::announcements`] may relay. A
+    /// proposal is its leader's vote, and any replica may be the leader.
     pub(super) fn permits_vote(&self, state: &State, voter: &Replica, ballot: Ballot) -> bool {
         let threshold = match self.defect {
             Some(Defect::WeakAvailability) => Threshold::BatchValidity,

@@ -6,12 +6,14 @@
 use stateright::Property;
 use wulan_types::{Author, ReplicaId, ReplicaSet, Threshold};
 
+use super::coded::CODED_CUT;
 use super::{Action, BallotSet, Replica, SlotModel, State};
 use crate::Defect;
 use crate::safe_value::{Ballot, Cut};
 
 pub const FINALITY: &str = "no receipt contradicts a decision or another receipt";
 pub const DURABILITY: &str = "every later view must propose a receipt's cut";
+pub const RETRIEVAL: &str = "correct replicas can decode a receipt's cut";
 
 impl SlotModel {
     /// Returns whether the attacker has the token keys that the signers use for `author`'s member.
@@ -117,6 +119,11 @@ impl SlotModel {
                 },
             ),
         ];
+        if self.is_coded {
+            properties.push(always(RETRIEVAL, |model, state| {
+                state.is_decodable() || !model.has_receipt(state, CODED_CUT)
+            }));
+        }
         if self.has_fast_path {
             properties.push(sometimes(
                 "prepare tokens unmask a signature before any lock",

@@ -15,7 +15,7 @@ use stateright::{Model, Property};
 use wulan_types::{Generations, ReplicaId, Tally, Threshold, get_fault_bound};
 
 pub use self::coded::{AVAILABILITY, TAKEOVER};
-pub use self::early_receipts::{DURABILITY, FINALITY};
+pub use self::early_receipts::{DURABILITY, FINALITY, RETRIEVAL};
 use crate::Defect;
 use crate::membership::{Membership, RepairKind, RepairStep};
 use crate::safe_value::{Ballot, Cut, Report, find_forced_cut};

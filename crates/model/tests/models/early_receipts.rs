@@ -1,5 +1,5 @@
 use wulan_model::Defect;
-use wulan_model::slot::{DURABILITY, FINALITY, SlotModel};
+use wulan_model::slot::{DURABILITY, FINALITY, RETRIEVAL, SlotModel};
 
 use crate::slot::FIXED_FAULTS;
 use crate::{CheckedModel, LARGE_THREAD_COUNT};
@@ -11,6 +11,13 @@ fn receipts_are_final_across_a_view_change_and_two_repairs() {
     for has_fast_path in [true, false] {
         SlotModel { has_fast_path, repair_count: 2, ..TWO_VIEWS }.assert_properties(1);
     }
+}
+
+#[test]
+fn receipt_of_a_cut_with_votes_without_shards_is_decodable() {
+    let model = SlotModel { is_coded: true, ..TWO_VIEWS };
+    model.assert_properties(1);
+    SlotModel { defect: Some(Defect::WeakAvailability), ..model }.assert_violation(RETRIEVAL);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 //!
 //! The ignored tests have larger bounds. `--nocapture` shows state counts and counterexamples.
 
+mod announcements;
 mod coded;
 mod early_receipts;
 mod lane;
