@@ -85,6 +85,37 @@ def test_a_stall_names_its_duration_and_the_members_that_are_down(testnet, page)
         )
     )
     expect(page.locator("#members .bad")).to_have_text(["silent", "silent"])
+    expect(page.locator("#events")).to_contain_text("not ready (stalled)")
+    # Every row with a suspect is a member's mark for a while.
+    events = testnet.fetch_json("timeline")["events"]
+    marks = [event["reason"] for event in events if event["suspects"]]
+    assert [mark for mark in marks if "not ready" in mark] == []
+
+
+def test_a_paused_replica_blames_only_its_pause(testnet, page):
+    false_cause = re.compile("clock|uplink|batches|silent|unreachable|lagging|lane_|link_")
+    for _ in range(3):
+        testnet.read_balance()
+        wait_until(lambda: testnet.fetch_json("status")["fault_margin"] == 1)
+        expect(page.get_by_role("status")).not_to_contain_text("did not run")
+        testnet.send_signal(signal.SIGSTOP, 0)
+        try:
+            expect(page.get_by_role("status")).to_contain_text(
+                re.compile(r"are ([5-9]|\d\d) s old")
+            )
+        finally:
+            testnet.send_signal(signal.SIGCONT, 0)
+        # The page shows one status a second, and a false cause lasts for about 100 ms.
+        statuses = [testnet.fetch_json("status")]
+        assert "did not run" in statuses[0]["summary"]
+        while "did not run" in (status := testnet.fetch_json("status"))["summary"]:
+            statuses.append(status)
+        texts = {status["summary"] for status in statuses}
+        texts |= {notes["label"] for status in statuses for notes in status["member_notes"]}
+        assert [text for text in texts if false_cause.search(text)] == []
+        expect(page.get_by_role("status")).to_contain_text("requests settle")
+        expect(page.locator("#members .bad")).to_have_count(0)
+    expect(page.locator("#events")).to_contain_text("this replica was paused")
 
 
 def test_figures_are_marked_stale_while_the_replica_is_stopped(testnet, page):

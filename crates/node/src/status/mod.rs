@@ -3,6 +3,7 @@
 mod fetch;
 mod node_status;
 mod observer;
+mod publication;
 mod source;
 mod summary;
 mod warnings;

@@ -47,10 +47,7 @@ pub(crate) fn observe_status(source: &StatusSource) {
                 Vec::new(),
             )],
         });
-        // After its own pause, a replica hears nobody and takes old messages for current ones.
-        if status.pause_us.is_none() {
-            changes.extend(list_health_changes(&mut members, &status));
-        }
+        changes.extend(list_health_changes(&mut members, &status));
         changes.into_iter().for_each(|change| record_change(source, &status, change));
         previous = Some(status);
     }
@@ -104,13 +101,16 @@ fn list_health_changes(records: &mut [HealthRecord], status: &NodeStatus) -> Vec
     let groups = members_by_health.into_iter();
     groups
         .map(|(health, mut members)| {
-            let names = Vec::from_iter(
-                members.iter().map(|&id| status.member_names[usize::from(id)].as_str()),
-            );
+            let names = join_names(status, &members);
             members.retain(|&member| is_member_down(status, member));
-            (format!("health changes to {health}"), names.join(", "), members)
+            (format!("health changes to {health}"), names, members)
         })
         .collect()
+}
+
+fn join_names(status: &NodeStatus, members: &[ReplicaId]) -> String {
+    let names = members.iter().map(|&id| status.member_names[usize::from(id)].as_str());
+    Vec::from_iter(names).join(", ")
 }
 
 /// `listed` has the warnings whose latest row says that they begin.
@@ -161,14 +161,13 @@ fn list_changes(previous: &NodeStatus, status: &NodeStatus) -> Vec<Change> {
     }
     if previous.replica.problem != status.replica.problem {
         let state = if status.replica.is_ready { "ready" } else { "not ready" };
-        let is_stalled = status.replica.problem == Some(Problem::Stalled);
+        changes.push((format!("this replica is {state}"), status.summary.clone(), Vec::new()));
+        // A row's text becomes its suspects' mark, so the summary with the own warnings has none.
         let members = 0..status.member_names.len() as ReplicaId;
-        let suspects = members.filter(|&member| is_stalled && is_member_down(status, member));
-        changes.push((
-            format!("this replica is {state}"),
-            status.summary.clone(),
-            suspects.collect(),
-        ));
+        let suspects = Vec::from_iter(members.filter(|&member| is_member_down(status, member)));
+        if status.replica.problem == Some(Problem::Stalled) && !suspects.is_empty() {
+            changes.push(("silent during a stall".into(), join_names(status, &suspects), suspects));
+        }
     }
     changes
 }

@@ -1,7 +1,6 @@
 //! Builds the status from what the core thread publishes, and from the other threads' measurements.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -13,6 +12,7 @@ use wulan_types::{
 };
 
 use super::node_status::{LinkFault, Mark, MemberNotes, NodeStatus};
+use super::publication::Publication;
 use super::summary::describe_health;
 use super::warnings::{
     WARNING_SAMPLE_COUNT, Warning, describe_omitted_regulator, describe_plaintext, list_warnings,
@@ -28,35 +28,9 @@ use crate::violators::Violators;
 const MARK_LIFETIME: Micros = 3_600 * SECOND;
 /// Fails readiness even if the core thread is blocked and publishes nothing.
 const MAX_STALL: Micros = 5 * SECOND;
-/// The core thread publishes 20 times a second, so it has not run during such a gap.
-const MIN_PAUSE: Micros = 2 * SECOND;
-/// For this long after a pause, the replica's view of the others may be the one from before it.
-const PAUSE_RECOVERY: Micros = 3 * SECOND;
 
 /// An older publication is not current, whatever it says. `find-payment` relies on this bound.
 const MAX_CURRENT_AGE: Micros = wulan_types::SECOND;
-
-/// The status that the core thread published last.
-#[derive(Clone)]
-pub(crate) struct Publication {
-    pub replica: ReplicaStatus,
-    pub cpu_permille: u16,
-    pub published_at: Micros,
-    pub progressed_at: Micros,
-    pub has_been_ready: bool,
-    /// The latest gap of `MIN_PAUSE` between two publications.
-    pub pause: Option<Range<Micros>>,
-}
-
-impl Publication {
-    /// Returns the pause that still lasts at `now`, or has just ended.
-    fn find_pause(&self, now: Micros) -> Option<Range<Micros>> {
-        match now >= self.published_at + MIN_PAUSE {
-            true => Some(self.published_at..now),
-            false => self.pause.clone().filter(|pause| now < pause.end + PAUSE_RECOVERY),
-        }
-    }
-}
 
 /// Builds [`NodeStatus`] without waiting for the core thread.
 pub(crate) struct StatusSource {
@@ -80,23 +54,11 @@ impl StatusSource {
     /// Replaces the publication, and logs the changes that concern an operator.
     pub fn publish_status(&self, replica: ReplicaStatus, cpu_permille: u16, now: Micros) {
         let mut publication = self.publication.lock();
-        let (mut progressed_at, mut has_been_ready) = (now, replica.is_ready);
+        let current = Publication::new(publication.as_ref(), replica, cpu_permille, now);
         if let Some(previous) = publication.as_ref() {
-            if previous.replica.certified_height == replica.certified_height && !replica.is_idle {
-                progressed_at = previous.progressed_at;
-            }
-            has_been_ready |= previous.has_been_ready;
-            log_changes(&previous.replica, &replica);
+            log_changes(&previous.replica, &current.replica);
         }
-        let pause = publication.as_ref().and_then(|previous| previous.find_pause(now));
-        *publication = Some(Publication {
-            replica,
-            cpu_permille,
-            progressed_at,
-            has_been_ready,
-            published_at: now,
-            pause,
-        });
+        *publication = Some(current);
     }
 
     pub fn get_pending_request_count(&self) -> usize {
@@ -149,7 +111,8 @@ impl StatusSource {
             summary: String::new(),
             warnings: list_warnings(
                 &self.activity.list_samples(WARNING_SAMPLE_COUNT),
-                measure_uplink_queue(&links, &replica.members),
+                // A pause delays the queued messages, whatever the uplink's rate.
+                pause_us.map_or_else(|| measure_uplink_queue(&links, &replica.members), |_| 0),
             )
             .into_iter()
             .chain(replica.plaintext.map(describe_plaintext))

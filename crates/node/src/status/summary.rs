@@ -27,6 +27,9 @@ pub(crate) fn describe_health(status: &NodeStatus) -> String {
         }
         (None, None) => "ready: it votes, and requests settle".into(),
     };
+    if let Some(pause_us) = status.pause_us.filter(|_| replica.problem != Some(Problem::Stalled)) {
+        text += &format!("; this replica did not run for {}", format_duration(pause_us));
+    }
     for warning in status.warnings.values() {
         text += &format!("; {warning}");
     }
