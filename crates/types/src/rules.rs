@@ -65,6 +65,10 @@ pub struct Rules {
     pub confirms_first_time: bool,
     /// Members tell each other which blocks their archives have, once some were pruned under a waiver.
     pub announces_archived_heights: bool,
+    /// No instant record is dropped early. It counts towards its table's capacity while it is retained.
+    pub keeps_all_records: bool,
+    /// A batch is certified by a quorum of announcements instead of acks, and no shard of an available one is decoded.
+    pub announces_available_batches: bool,
 }
 
 impl Rules {
@@ -88,6 +92,8 @@ impl Rules {
             shares_generated_entries: has_version_6,
             confirms_first_time: has_version_6,
             announces_archived_heights: has_version_6,
+            keeps_all_records: version >= 7,
+            announces_available_batches: version >= 7,
         }
     }
 }
