@@ -24,6 +24,9 @@ const MAX_CONCURRENT_SEARCHES: usize = 16;
 /// Leaves permits for the other messages.
 const MAX_MESSAGE_SEARCHES: usize = 12;
 const MAX_CONCURRENT_BATCHES: usize = 8;
+/// Full queries that precede payments: 64,000 statuses a second at a round trip of 200 ms. They take a
+/// sixth of a bank's queue at a replica.
+const MAX_STATUS_BATCHES: usize = 128;
 /// Each may have a remittance of 128 KiB.
 const MAX_BATCH_RECEIPTS: usize = 100;
 const MAX_BATCH_HEIGHTS: usize = 100_000;
@@ -129,11 +132,19 @@ impl SharedQueues {
                 let read_statuses = read_statuses.clone();
                 let run_batch =
                     move |inputs| read_statuses(index == SearchKind::Standard as usize, inputs);
-                Batcher::new(MAX_STATUS_SUBJECTS, MAX_CONCURRENT_BATCHES, run_batch)
+                let precedes_payments =
+                    [SearchKind::Undated as usize, SearchKind::Standard as usize].contains(&index);
+                let max_concurrency =
+                    if precedes_payments { MAX_STATUS_BATCHES } else { MAX_CONCURRENT_BATCHES };
+                Batcher::new(
+                    MAX_STATUS_SUBJECTS,
+                    [MAX_CONCURRENT_BATCHES, max_concurrency],
+                    run_batch,
+                )
             }),
-            receipts: Batcher::new(MAX_BATCH_RECEIPTS, MAX_CONCURRENT_BATCHES, fetch_receipts),
-            answers: Batcher::new(MAX_ANSWERS, Semaphore::MAX_PERMITS, send_answers),
-            heights: Batcher::new(MAX_BATCH_HEIGHTS, MAX_CONCURRENT_BATCHES, order_read),
+            receipts: Batcher::new(MAX_BATCH_RECEIPTS, [MAX_CONCURRENT_BATCHES; 2], fetch_receipts),
+            answers: Batcher::new(MAX_ANSWERS, [Semaphore::MAX_PERMITS; 2], send_answers),
+            heights: Batcher::new(MAX_BATCH_HEIGHTS, [MAX_CONCURRENT_BATCHES; 2], order_read),
         })
     }
 }
