@@ -34,7 +34,9 @@ enum Purpose {
 
 /// What a request has shown of the record of its reference.
 enum RecallRecord {
-    Delivered,
+    /// It has the same transaction, and exists at this height. Only a claim shows whether the other
+    /// parts of the message, such as `Sts`, are the same too.
+    Delivered(Height),
     /// A probe also gets this from a recorded rejection.
     Undelivered,
     /// It has another route, content or tag key, and exists at this height.
@@ -55,7 +57,7 @@ fn create_duplicate_status() -> TransactionStatus {
 
 fn convert_answer(answer: Answer) -> Result<RecallRecord> {
     Ok(match answer {
-        Answer::Settled { .. } => RecallRecord::Delivered,
+        Answer::Settled { position, .. } => RecallRecord::Delivered(position.height),
         Answer::Rejected { reason: Rejection::DeadlinePassed, .. } => RecallRecord::Undelivered,
         Answer::Rejected { reason: Rejection::ReferenceConflict, height } => {
             RecallRecord::Other(height)
@@ -196,9 +198,8 @@ impl MessageRun {
         let records = try_join_all(Vec::from_iter(probes)).await?;
         for (index, record) in records.into_iter().enumerate() {
             match record {
-                RecallRecord::Delivered => return Ok(Err(DELIVERED)),
                 RecallRecord::Unknown(status) => return Ok(Err(status)),
-                RecallRecord::Other(height) => {
+                RecallRecord::Delivered(height) | RecallRecord::Other(height) => {
                     if let Claim::Reference(reference) =
                         derivation.read_claim(&self.ledger, height).await?
                     {
@@ -291,7 +292,12 @@ impl MessageRun {
                 code = StatusCode::Rejected;
             }
             return Ok(match record {
-                RecallRecord::Delivered => DELIVERED,
+                RecallRecord::Delivered(height) => {
+                    match derivation.read_claim(&self.ledger, height).await? {
+                        Claim::Reference(_) => DELIVERED,
+                        Claim::Unused | Claim::OtherContent => create_duplicate_status(),
+                    }
+                }
                 RecallRecord::Undelivered => TransactionStatus::from_fault(code, fault),
                 RecallRecord::Other(_) => create_duplicate_status(),
                 RecallRecord::Unknown(status) => status,
@@ -306,7 +312,7 @@ impl MessageRun {
                 Err(status) => return Ok(status),
             };
         Ok(match self.submit_recall(&message, route, &reference, Purpose::Deliver).await? {
-            RecallRecord::Delivered => DELIVERED,
+            RecallRecord::Delivered(_) => DELIVERED,
             // The claim shows that a copy has the record, whatever its route, tag key or name of the original.
             RecallRecord::Other(_) => {
                 match convert_claim(derivation.has_rejection_claim(&self.ledger, &reference).await)?

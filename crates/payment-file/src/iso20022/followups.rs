@@ -346,6 +346,7 @@ impl<'a> FollowupReader<'a> {
     fn parse_recall(&self, record: &Record) -> Result<RecallMessage> {
         let header = &self.header;
         let (own_bank, mut document) = (self.bank, self.documents.create_document(record));
+        let parsed_document = Document::parse_remittance(&document);
         let size_fault = (document.len() > MAX_REMITTANCE_BYTES).then(|| {
             let length = std::mem::take(&mut document).len();
             Fault::new(
@@ -374,7 +375,7 @@ impl<'a> FollowupReader<'a> {
         });
         let mut derivation_input = DerivationInput::parse_record(self.kind, header, record)?
             .context("a recall has a derived reference")?;
-        if let Ok(document) = Document::parse_remittance(&document) {
+        if let Ok(document) = parsed_document {
             derivation_input.add_untagged_parts(&document);
         }
         Ok(RecallMessage {
