@@ -10,3 +10,4 @@
   A `TxId` is not searched for, since the BIC's new bank may use it too. Neither is the original of a recall's answer, which two gateways would then send to two banks.
 - **What cannot be fixed:** At a gateway that was started after the move, an enquiry without a position, whose payer's BIC has moved, stays `PDNG`, unless it has the UETR of the bank's own debit. Only the directory of that time could name the bank to search, and the ledger keeps only the present one. A search of all banks for a message with that BIC is no evidence: any bank can pay one cent under another's UETR and BIC, and the enquiry would get its `ACSC`. For the same reason, a payment without a readable message needs an enquiry without agents.
 - **Test:** `test_a_payment_is_found_after_its_payees_agent_has_moved`, `test_a_credit_is_found_after_its_payers_agent_has_moved` and `test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee`. `test_a_credit_is_found_by_name_after_its_payers_agent_has_moved` was an expected failure before the search. `test_a_new_gateway_finds_a_credit_whose_payers_agent_has_moved` is expected to fail.
+- **Later:** From rules version 7 on, [the ledger keeps the moves](b6600-merger-pays-twice.md), so a gateway need not have seen one. The tests with a new gateway pass.

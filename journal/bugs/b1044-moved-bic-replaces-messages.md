@@ -26,3 +26,4 @@ That read made `/health` answer 200 for up to 3 s after a stream had stopped at 
 **Test.** Case 6 of `test_a_valid_message_is_passed_on`, `test_a_message_outlasts_a_move_of_its_senders_bic`, which was an expected failure, and `an_identifier_is_restored_only_for_times_before_its_move`.
 The test of mutations compares the location of the receiving side's agents instead of their values. `test_a_new_gateway_passes_on_a_message_whose_senders_bic_has_moved` is expected to fail.
 `test_a_message_outlasts_a_move_of_its_senders_bic` fails without the remembered moves.
+- **Later:** From rules version 7 on, [the ledger keeps the moves](b6600-merger-pays-twice.md), so a gateway need not have seen one. The tests with a new gateway pass.

@@ -207,12 +207,10 @@ def test_a_malformed_copy_finds_its_return_after_a_move(hubs, copy_with_moved_ag
     assert read_final_statuses(hubs[1], copy_with_moved_agent) == ["ACSC"]
 
 
-# Not strict: a replica that lags behind the second credit makes the gateway search all banks.
-@pytest.mark.xfail(strict=False, raises=pytest.RaisesExc(AssertionError, match="^B5301"))
 def test_a_new_gateway_finds_the_return_of_a_malformed_copy(network, copy_with_moved_agent):
     with run_gateway(network, bank=1) as url:
         statuses = read_final_statuses(Hub(url), copy_with_moved_agent)
-    assert statuses == ["ACSC"], "B5301: the gateway has not seen the move"
+    assert statuses == ["ACSC"]
 
 
 def test_a_payment_to_a_closed_bank_is_rejected_but_not_one_to_a_suspended_bank(

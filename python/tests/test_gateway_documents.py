@@ -382,7 +382,6 @@ def test_a_message_outlasts_a_move_of_its_senders_bic(network, moved_uetrs):
     assert [find_content(url, uetr) for uetr in moved_uetrs] == ["message", "substitute"]
 
 
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="B1044: a race with the next read")
 def test_a_message_outlasts_a_bic_that_its_sender_had_only_briefly(network, tmp_path_factory):
     bic = "GGGGDEFFXXX"
     network.submit_proposal(tmp_path_factory.mktemp("add"), "agents", "--set", f"{bic}={SENDER}-8")
@@ -392,7 +391,6 @@ def test_a_message_outlasts_a_bic_that_its_sender_had_only_briefly(network, tmp_
     assert find_content(network.gateway_urls[RECEIVER], uetr) == "message"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1044")
 def test_a_new_gateway_passes_on_a_message_whose_senders_bic_has_moved(network, moved_uetrs):
     with run_gateway(network, bank=RECEIVER) as url:
         assert find_content(url, moved_uetrs[0]) == "message"

@@ -130,6 +130,16 @@ def test_a_recall_without_a_claim_is_not_delivered_again_with_its_position(netwo
     assert len(list_events(hubs, 1, "recall", "", 51)) == 1
 
 
+def test_a_changed_answer_without_a_claim_does_not_pass_for_the_delivered_one(hubs):
+    settle_payment(hubs, 55)
+    delivered = format_followup(RECALL_ANSWER, 55, payer=0)
+    assert hubs[1].read_statuses(delivered) == ["ACTC"]
+    # An answer with a part that no transaction carries makes no claim, like one of release 0.5.0.
+    copy = delivered.replace("</CxlDtls>", "</CxlDtls><RsltnRltdInf><A>1</A></RsltnRltdInf>")
+    assert hubs[1].read_statuses(copy) == ["ACTC"]
+    assert hubs[1].read_statuses(copy.replace("<Conf>RJCR<", "<Conf>PDCR<")) == ["PDNG AM05"]
+
+
 def test_a_payment_is_found_after_its_payees_agent_has_moved(network, hubs, tmp_path):
     change_directory(network, tmp_path / "add", "--set", "GGGGESMMXXX=1-8")
     status = hubs[0].post_message(format_payment(60).replace(BICS[1], "GGGGESMMXXX"))[0]
@@ -296,11 +306,10 @@ def test_a_credit_is_found_by_name_after_its_payers_agent_has_moved(hubs, moved_
     assert hubs[1].read_statuses(later) == ["PDNG NOOR"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.RaisesExc(AssertionError, match="^B1035"))
 def test_a_new_gateway_finds_a_credit_whose_payers_agent_has_moved(network, moved_agent_enquiry):
     with run_gateway(network, bank=1) as url:
         statuses = Hub(url).read_statuses(moved_agent_enquiry)
-    assert statuses == ["ACSC"], "B1035: the ledger keeps no earlier directory"
+    assert statuses == ["ACSC"]
 
 
 def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network, hubs):

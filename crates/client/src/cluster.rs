@@ -1,8 +1,8 @@
 //! The state that all terminals of a process share.
 
 use std::collections::HashMap;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
 use arc_swap::ArcSwap;
@@ -36,6 +36,8 @@ pub struct Cluster {
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
     pub(crate) search_state: Mutex<crate::earlier_credits::SearchState>,
+    /// The highest that is known to be approved.
+    pub(crate) rules_version: Arc<AtomicU16>,
     pub(crate) started_at: Instant,
 }
 
@@ -67,6 +69,7 @@ impl Cluster {
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
             search_state: Mutex::default(),
+            rules_version: Arc::new(genesis.parameters.get_initial_rules_version().into()),
             started_at: Instant::now(),
             genesis,
         }
@@ -95,6 +98,7 @@ impl Cluster {
             change_file: self.change_file.clone(),
             key_refresh_at: self.key_refresh_at.clone(),
             currency: self.currency.clone(),
+            rules_version: self.rules_version.clone(),
             key_directory: self.key_directory.clone(),
             participants: self.participants.clone(),
             tls_configs: self.tls_configs.clone(),

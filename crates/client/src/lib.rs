@@ -31,6 +31,7 @@ mod references;
 mod renewal;
 mod reservations;
 mod returns;
+mod rules;
 mod selector;
 mod settlement;
 mod shared;

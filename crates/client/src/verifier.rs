@@ -181,6 +181,8 @@ impl Verifier {
             (QueryKind::ReferenceRules, QueryAnswer::ReferenceRules(_))
             | (QueryKind::Participants, QueryAnswer::Participants(_))
             | (QueryKind::AgentDirectory, QueryAnswer::AgentDirectory(_))
+            | (QueryKind::AgentHistory, QueryAnswer::AgentHistory(_))
+            | (QueryKind::RulesVersion { .. }, QueryAnswer::RulesVersion(_))
             | (QueryKind::KeyDirectory, QueryAnswer::KeyDirectory(_)) => true,
             (QueryKind::Resolutions { reservations, .. }, QueryAnswer::Resolutions(blocks)) => {
                 self.verify_resolutions(blocks, reservations)

@@ -8,11 +8,9 @@
 //! | `messages` | Carries out a message's transactions, and reports their statuses |
 //! | `events` | Turns the bank's feed into server-sent events |
 //! | `terminal` | The clients, and the ledger's currency, time zone and directory |
-//! | `former_agents` | The directory's earlier entries |
 //! | `reservations` | Finds and answers the credits that await this bank's acceptance |
 
 mod events;
-mod former_agents;
 mod http;
 mod messages;
 mod reservations;

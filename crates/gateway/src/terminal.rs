@@ -1,6 +1,6 @@
 //! The gateway's connections to the cluster, and what it has read of the ledger's settings.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,11 +9,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use tokio::time::timeout;
 use wulan_client::{Client, ClientError, Cluster};
-use wulan_payment_file::iso20022::{AccountMap, MessageRules};
+use wulan_payment_file::iso20022::{AccountMap, MAX_STALENESS, MessageRules};
 use wulan_payment_file::{ClusterLedger, RunError};
 use wulan_types::{AccountId, AgentId, BankId, EntryPosition, Micros, PageScope};
-
-use crate::former_agents::FormerAgents;
 
 /// Older settings are still used, while they are read again in the background.
 const REFRESH_AGE: Duration = Duration::from_secs(2);
@@ -41,19 +39,27 @@ pub(crate) struct Settings {
     pub account_map: AccountMap,
     /// The first identifier of each account in the directory.
     pub agents: HashMap<AccountId, AgentId>,
-    pub former_agents: FormerAgents,
     /// When the read began.
     read_at: Instant,
-    /// The Unix time at which they reach [`CURRENT_AGE`].
-    current_until: Micros,
 }
 
 impl Settings {
-    /// Returns the map of `time`, if an identifier of `bank` has moved since and this process saw that.
-    pub fn find_former_map(&self, bank: BankId, time: Micros) -> Option<AccountMap> {
-        let directory =
-            self.former_agents.restore_entries(self.account_map.get_directory(), bank, time)?;
-        Some(self.account_map.clone().with_directory(directory.into()))
+    /// Returns the map under which a sender may have paid at `time`, if the directory has changed since.
+    pub fn find_former_map(&self, time: Micros) -> Option<AccountMap> {
+        let min_time = time.saturating_sub(MAX_STALENESS.as_micros() as Micros);
+        let history = self.account_map.get_history();
+        history.list_changes_since(min_time).first()?;
+        Some(self.account_map.clone().with_directory(history.restore_directory(min_time).into()))
+    }
+
+    /// Lists the banks that have lost `bic`, or without one any identifier.
+    pub fn list_former_banks(&self, bic: Option<&str>) -> BTreeSet<BankId> {
+        let history = self.account_map.get_history();
+        let agents = match bic {
+            Some(bic) => BTreeSet::from_iter(AgentId::from_bic(bic)),
+            None => history.changes.iter().map(|change| change.agent.clone()).collect(),
+        };
+        agents.iter().flat_map(|agent| history.list_former_banks(agent, 0)).collect()
     }
 }
 
@@ -123,7 +129,7 @@ impl Terminal {
         Ok(())
     }
 
-    /// Refreshes the settings without any call, so that the time of a move of an identifier is known.
+    /// Refreshes the settings without any call, so that a message seldom waits for them.
     pub async fn follow_settings(self: &Arc<Self>) -> ! {
         loop {
             self.find_current_settings();
@@ -175,41 +181,25 @@ impl Terminal {
 
     async fn refresh_settings(&self) -> Result<Arc<Settings>, RunError> {
         let (ledger, read_at) = (&self.ledgers[0], Instant::now());
-        let current_until = wulan_node::get_unix_time() + CURRENT_AGE.as_micros() as Micros;
-        let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
+        let read_history = async { Ok(ledger.client.read_agent_history().await?) };
         // `/health` compares the result with the reading keys.
         let refresh_keys = async { Ok(ledger.client.refresh_key_directory().await?) };
-        let (rules, directory, _) =
-            tokio::try_join!(MessageRules::read_ledger(ledger), read_directory, refresh_keys)?;
+        let (rules, mut history, _) =
+            tokio::try_join!(MessageRules::read_ledger(ledger), read_history, refresh_keys)?;
         if !rules.is_encrypted {
             Err(anyhow!(
                 "every member could read the messages; see `wulan admin propose require-encryption`"
             ))?;
         }
-        let agents = directory
-            .entries
-            .iter()
-            .rev()
-            .map(|(agent, &account)| (account, agent.clone()))
-            .collect();
-        let former_agents = self.get_latest_settings().map_or_else(Default::default, |previous| {
-            let mut agents = previous.former_agents.clone();
-            agents.add_moves(
-                previous.account_map.get_directory(),
-                &directory,
-                previous.current_until,
-            );
-            agents
-        });
-        let account_map = self.options.account_map.clone().with_directory(directory);
-        let settings = Arc::new(Settings {
-            rules,
-            account_map,
-            agents,
-            former_agents,
-            read_at,
-            current_until,
-        });
+        // Before rules version 7, only a running gateway can know when the directory has changed.
+        if let Some(previous) = self.get_latest_settings().filter(|_| history.changes.is_empty()) {
+            let (directory, now) = (history.directory.clone(), wulan_node::get_unix_time());
+            history = previous.account_map.get_history().add_directory(directory, now).into();
+        }
+        let entries = history.directory.entries.iter().rev();
+        let agents = entries.map(|(agent, &account)| (account, agent.clone())).collect();
+        let account_map = self.options.account_map.clone().with_history(history);
+        let settings = Arc::new(Settings { rules, account_map, agents, read_at });
         Ok(self.settings.write().insert(settings).clone())
     }
 }

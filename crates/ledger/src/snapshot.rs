@@ -76,6 +76,8 @@ pub enum Item {
     UsedApproval(ApprovalKey, PublicKey),
     /// Likewise. It replaces the `Reservation` of one that has a record in both tables.
     RenewedReservation(Reservation, ReferenceRecord),
+    /// Only snapshots from rules version 7 on have it.
+    AgentChange(wulan_types::AgentChange),
 }
 
 /// Packs `items` into chunks.
@@ -144,7 +146,9 @@ impl LedgerSnapshot {
         let acceptance_rules = BankId::enumerate_rows(acceptance_rules.iter());
         let agent = Some(*settlement_agent).filter(|own| *own != AgentState::default());
         let calendar = Some(calendar.clone()).filter(|own| *own != CalendarState::default());
-        (agents.entries.iter().map(|(agent, &account)| Item::Agent(agent.clone(), account)))
+        let entries = agents.directory.entries.iter();
+        (entries.map(|(agent, &account)| Item::Agent(agent.clone(), account)))
+            .chain(agents.changes.iter().cloned().map(Item::AgentChange))
             .chain(
                 acceptance_rules
                     .filter_map(|(bank, &rule)| Some(Item::AcceptanceRule(bank, rule?))),
@@ -362,7 +366,11 @@ impl Ledger {
             Item::KeyDirectory(item) => state.restore_directory_item(item)?,
             Item::LayerCounts(counts) => self.balance_layers.counts = counts,
             Item::Agent(agent, account) => {
-                Arc::make_mut(&mut state.totals.agents).entries.insert(agent, account);
+                let history = Arc::make_mut(&mut state.totals.agents);
+                Arc::make_mut(&mut history.directory).entries.insert(agent, account);
+            }
+            Item::AgentChange(change) => {
+                Arc::make_mut(&mut state.totals.agents).changes.push(change)
             }
             Item::AcceptanceRule(bank, rule) => state
                 .set_acceptance_rule(bank, Some(rule))

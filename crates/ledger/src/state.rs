@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    AcceptanceRule, Access, AgentDirectory, BankId, Day, Digest, Entry, EntryPosition, Genesis,
-    Height, Micros, Participants, Permissions, ProtocolRules, PublicKey, Rules, RulesVersion,
-    WriteTime,
+    AcceptanceRule, Access, AgentDirectory, AgentHistory, BankId, Day, Digest, Entry,
+    EntryPosition, Genesis, Height, Micros, Participants, Permissions, ProtocolRules, PublicKey,
+    Rules, RulesVersion, WriteTime,
 };
 
 use crate::accounts::{Account, Accounts};
@@ -94,7 +94,7 @@ pub struct Totals {
     #[borsh(skip)]
     pub(crate) key_directory: Arc<wulan_types::KeyDirectory>,
     #[borsh(skip)]
-    pub(crate) agents: Arc<AgentDirectory>,
+    pub(crate) agents: Arc<AgentHistory>,
     /// By bank, up to the last one that has had a rule.
     #[borsh(skip)]
     pub(crate) acceptance_rules: Arc<Vec<Option<AcceptanceRule>>>,
@@ -199,7 +199,10 @@ impl State {
                 returns: vec![ReturnTable::default(); genesis.members.len()].into(),
                 reference_policy: ReferencePolicy::from_genesis(genesis).into(),
                 key_directory: wulan_types::KeyDirectory::from_genesis(genesis).into(),
-                agents: AgentDirectory { entries: genesis.parameters.agents.clone() }.into(),
+                agents: Arc::new(AgentHistory {
+                    directory: AgentDirectory { entries: genesis.parameters.agents.clone() }.into(),
+                    changes: Vec::new(),
+                }),
                 acceptance_rules: Arc::default(),
                 settlement_agent: AgentState::default(),
                 calendar: CalendarState::default(),

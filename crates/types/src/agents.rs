@@ -62,6 +62,14 @@ impl AgentId {
         Ok(Self::Bic(Bic(text.to_ascii_uppercase() + branch)))
     }
 
+    /// Returns `None` unless this is the BIC of a branch.
+    pub fn find_head_office(&self) -> Option<Self> {
+        let Self::Bic(Bic(code)) = self else { return None };
+        let (institution, branch) = code.split_at(8);
+        (branch != HEAD_OFFICE_BRANCH)
+            .then(|| Self::Bic(Bic([institution, HEAD_OFFICE_BRANCH].concat())))
+    }
+
     /// Ignores the letter case of `system`, but not that of `member`.
     pub fn from_clearing_member(system: Option<&str>, member: &str) -> Result<Self, DecodeError> {
         if let Some(system) = system {
@@ -151,11 +159,7 @@ pub struct AgentDirectory {
 impl AgentDirectory {
     /// A branch without an entry has the account of its head office.
     pub fn find_account(&self, agent: &AgentId) -> Option<AccountId> {
-        let find_head_office = || {
-            let AgentId::Bic(Bic(code)) = agent else { return None };
-            self.entries.get(&AgentId::from_bic(&code[..8]).ok()?)
-        };
-        self.entries.get(agent).or_else(find_head_office).copied()
+        self.entries.get(agent).or_else(|| self.entries.get(&agent.find_head_office()?)).copied()
     }
 
     /// Lists the identifiers of `account`, BICs first.

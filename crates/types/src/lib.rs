@@ -4,6 +4,7 @@
 
 mod account;
 mod administration;
+mod agent_history;
 mod agents;
 mod approved_enrolment;
 mod bank;
@@ -77,6 +78,7 @@ pub mod version_2;
 
 pub use account::AccountId;
 pub use administration::*;
+pub use agent_history::*;
 pub use agents::*;
 pub use approved_enrolment::*;
 pub use bank::BankId;

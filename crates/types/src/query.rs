@@ -82,9 +82,9 @@ pub enum QueryKind {
     Currency,
     /// The receipt of one of the bank's debits and credits, without its remittance.
     RowReceipt { position: EntryPosition },
-    /// Retired: it decodes only so that it can be refused.
-    #[doc(hidden)]
-    TransactionStatuses { transfers: Vec<ReferencedTransfer> },
+    /// The rules version that a quorum has approved, or zero. Any key may ask. With a `padding` of zero, release 0.6.0 reads it as a
+    /// retired query and refuses it as malformed; at an unknown number it would close the connection.
+    RulesVersion { padding: u32 },
     /// What the records of the key's bank, or else the retained history, show of each subject.
     PaymentStatuses { subjects: Vec<crate::StatusSubject> } = 16,
     /// The receipt of a payment that a status names, whatever its outcome, without its remittance.
@@ -111,6 +111,8 @@ pub enum QueryKind {
     /// The receipts that end up to [`MAX_PAGE_ROWS`] reservations of the bank's debits and credits.
     /// While all of them are open, the replica may wait for `max_wait_ms`.
     Resolutions { reservations: Vec<EntryPosition>, max_wait_ms: u16 },
+    /// The directory with its recent changes. Any key may ask.
+    AgentHistory = 62,
 }
 
 /// No bank has this number.
@@ -253,4 +255,6 @@ pub enum QueryAnswer {
     AgentDirectory(std::sync::Arc<crate::AgentDirectory>) = 60,
     /// Any number of the resolutions that the query names. Ask again for the others.
     Resolutions(Vec<crate::BlockResolutions>),
+    AgentHistory(std::sync::Arc<crate::AgentHistory>) = 62,
+    RulesVersion(crate::RulesVersion) = 63,
 }

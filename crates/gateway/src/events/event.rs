@@ -153,7 +153,7 @@ impl EventWriter<'_> {
     ) {
         let has_own_sender = |document: &Document| {
             !document.has_other_payer(sender, &self.settings.account_map)
-                || (self.settings.find_former_map(sender, row.ledger_time))
+                || (self.settings.find_former_map(row.ledger_time))
                     .is_some_and(|map| !document.has_other_payer(sender, &map))
         };
         let document = (remittance.and_then(Remittance::get_text))

@@ -69,7 +69,7 @@ impl MessageRun {
         let Ok(receipt) = self.search_credit(&credit).await? else {
             return self.search_all_banks(original).await;
         };
-        let mut banks = self.service.terminal.read_settings().await?.former_agents.list_all_banks();
+        let mut banks = self.service.terminal.read_settings().await?.list_former_banks(None);
         banks.retain(|&own| Some(own) != *payer_bank);
         let others = self.search_banks(original, banks.into_iter()).await?;
         Ok([Ok(receipt)].into_iter().chain(others).collect())

@@ -364,13 +364,12 @@ impl MessageRun {
         if original.payer_bank == Some(own_bank) {
             return Ok(None);
         }
-        for bank in settings.former_agents.list_banks(bic) {
+        for bank in settings.list_former_banks(Some(bic)) {
             let mut credit = original.clone();
             credit.payer_bank = Some(bank);
             if let Ok((receipt, is_confirmed)) =
                 self.find_row(&credit, PaymentKind::Transfer).await?
-                && let Some(map) =
-                    settings.find_former_map(bank, receipt.certificate.header.ledger_time)
+                && let Some(map) = settings.find_former_map(receipt.certificate.header.ledger_time)
                 && map.find_bic_account(bic).is_some_and(|own| own.bank == bank)
             {
                 let position = receipt.get_position();

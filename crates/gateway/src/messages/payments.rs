@@ -90,6 +90,16 @@ impl MessageRun {
         Ok(Some(renew_return_result(&self.ledger, row.as_slice(), result, height).await?))
     }
 
+    /// Only a settlement at this bank is final, since a rejection here may have followed one elsewhere.
+    pub(super) async fn hold_payment(&self, held: InvalidTransaction) -> Result<TransactionStatus> {
+        Ok(match self.find_earlier_return(&held.rows, held.derived_return).await? {
+            Some(result) if result.status == RowStatus::Settled => {
+                TransactionStatus::from_result(&result)
+            }
+            _ => TransactionStatus::from_fault(StatusCode::Pending, held.fault),
+        })
+    }
+
     /// Returns the transaction's fault, unless the ledger has another result for one of its references.
     pub(super) async fn reject_payment(
         &self,

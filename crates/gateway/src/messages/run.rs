@@ -79,6 +79,7 @@ impl MessageRun {
             Instruction::Return(instruction) => Box::pin(self.pay_return(&instruction)).await,
             Instruction::Followup(followup) => Box::pin(self.run_followup(*followup)).await.map(Ok),
             Instruction::Reject(invalid) => Ok(Err(invalid)),
+            Instruction::Hold(held) => Box::pin(self.hold_payment(held)).await.map(Ok),
         }
     }
 

@@ -181,6 +181,8 @@ components:
         - $ref: "#/components/schemas/Reserved"
         - $ref: "#/components/schemas/Resolutions"
         - $ref: "#/components/schemas/AgentDirectory"
+        - $ref: "#/components/schemas/AgentHistory"
+        - $ref: "#/components/schemas/RulesVersion"
         - $ref: "#/components/schemas/Absent"
         - $ref: "#/components/schemas/Page"
         - $ref: "#/components/schemas/Receipts"
@@ -236,6 +238,21 @@ components:
       properties:
         status: {const: agent_directory}
         entries: {type: object, additionalProperties: {$ref: "#/components/schemas/Account"}}
+    AgentHistory:
+      description: The same directory, with the times at which identifiers have changed their bank.
+      type: object
+      required: [status, directory, changes]
+      properties:
+        status: {const: agent_history}
+        directory: {type: object, description: It has the `entries` of an `agent_directory`.}
+        changes: {type: array, items: {type: object, description: "`agent`, `former_account` or null, and the ledger `time`"}}
+    RulesVersion:
+      description: The rules version that a quorum has last approved, or 0 for that of the genesis. It is unverified.
+      type: object
+      required: [status, version]
+      properties:
+        status: {const: rules_version}
+        version: {type: integer}
     Rejected:
       description: Final. The operation has had no effect, and this request never will.
       type: object

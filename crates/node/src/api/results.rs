@@ -55,6 +55,10 @@ pub(super) enum ApiResult {
     KeyDirectory(std::sync::Arc<wulan_types::KeyDirectory>),
     Participants(std::sync::Arc<wulan_types::Participants>),
     AgentDirectory(std::sync::Arc<wulan_types::AgentDirectory>),
+    AgentHistory(std::sync::Arc<wulan_types::AgentHistory>),
+    RulesVersion {
+        version: wulan_types::RulesVersion,
+    },
     /// Each is `Settled` or `Rejected`.
     Resolutions {
         results: Vec<Self>,
@@ -143,6 +147,8 @@ impl ApiResult {
             QueryAnswer::KeyDirectory(directory) => Self::KeyDirectory(directory),
             QueryAnswer::Participants(participants) => Self::Participants(participants),
             QueryAnswer::AgentDirectory(directory) => Self::AgentDirectory(directory),
+            QueryAnswer::AgentHistory(history) => Self::AgentHistory(history),
+            QueryAnswer::RulesVersion(version) => Self::RulesVersion { version },
             QueryAnswer::Resolutions(blocks) => {
                 let receipts =
                     blocks.into_iter().flat_map(wulan_types::BlockResolutions::into_receipts);

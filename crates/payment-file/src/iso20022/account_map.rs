@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
-use wulan_types::{AccountId, AgentDirectory, AgentId, BankId};
+use wulan_types::{AccountId, AgentDirectory, AgentHistory, AgentId, BankId};
 
 use crate::csv_input::parse_account;
 use crate::csv_input::sheet::{Sheet, SheetRow, count_accounts, find_columns};
@@ -58,7 +58,7 @@ pub struct AccountMap {
     ibans: HashMap<AccountId, Option<String>>,
     /// `None` for a bank with several BICs.
     bics: HashMap<BankId, Option<String>>,
-    directory: Arc<AgentDirectory>,
+    history: Arc<AgentHistory>,
 }
 
 impl AccountMap {
@@ -110,18 +110,26 @@ impl AccountMap {
     }
 
     pub fn with_directory(self, directory: Arc<AgentDirectory>) -> Self {
-        Self { directory, ..self }
+        self.with_history(AgentHistory { directory, changes: Vec::new() }.into())
+    }
+
+    pub fn with_history(self, history: Arc<AgentHistory>) -> Self {
+        Self { history, ..self }
+    }
+
+    pub fn get_history(&self) -> &AgentHistory {
+        &self.history
     }
 
     pub fn get_directory(&self) -> &AgentDirectory {
-        &self.directory
+        &self.history.directory
     }
 
     /// `bic` is normalized. A branch that neither the map nor the directory lists has the account of
     /// its head office, for which the map prevails too.
     pub fn find_bic_account(&self, bic: &str) -> Option<AccountId> {
         let find_entry = |bic: &str| {
-            let find_listed = || self.directory.entries.get(&AgentId::from_bic(bic).ok()?);
+            let find_listed = || self.get_directory().entries.get(&AgentId::from_bic(bic).ok()?);
             self.accounts.get(bic).or_else(find_listed).copied()
         };
         find_entry(bic).or_else(|| find_entry(&format!("{}XXX", bic.get(..8)?)))

@@ -12,6 +12,7 @@ use super::fault::{DUPLICATE, FORBIDDEN_TRANSACTION, Fault, INVALID_FORMAT};
 use super::followups::{Followup, FollowupReader};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
+use super::predecessors::find_predecessor_fault;
 use super::record::Record;
 use super::references::{
     TransactionIds, check_spelling, has_derived_reference, list_possible_references, read_ids,
@@ -50,6 +51,8 @@ pub enum Instruction {
     Followup(Box<Followup>),
     /// The transaction is invalid, but a copy may have settled.
     Reject(InvalidTransaction),
+    /// Another bank may have paid it, so it is neither paid nor rejected.
+    Hold(InvalidTransaction),
 }
 
 pub struct InvalidTransaction {
@@ -235,11 +238,7 @@ impl DeliveryReader<'_> {
             let preamble_length = transaction.as_ref().map_or(0, Transaction::get_preamble_length);
             budget.charge_bytes(preamble_length.max(header.get_xml().len()))?;
             ids.push(read_ids(kind, record));
-            let instruction = transaction.and_then(|own| self.resolve_transaction(header, &own));
-            instructions.push(
-                instruction
-                    .unwrap_or_else(|error| self.reject_payment(kind, [header, record], &error)),
-            );
+            instructions.push(self.create_instruction(kind, [header, record], transaction));
             Ok(())
         })?;
         separate_returns(&mut instructions);
@@ -247,7 +246,9 @@ impl DeliveryReader<'_> {
             let invalid = match instruction {
                 Instruction::Pay(row) => InvalidTransaction::from_row(row, fault.clone()),
                 Instruction::Return(own) => own.create_rejection(fault.clone()),
-                Instruction::Followup(_) | Instruction::Reject(_) => continue,
+                Instruction::Followup(_) | Instruction::Reject(_) | Instruction::Hold(_) => {
+                    continue;
+                }
             };
             *instruction = Instruction::Reject(invalid);
         }
@@ -266,12 +267,29 @@ impl DeliveryReader<'_> {
         })
     }
 
-    fn reject_payment(
+    fn create_instruction(
+        self,
+        kind: MessageKind,
+        records @ [header, _]: [&Record; 2],
+        transaction: Result<Transaction>,
+    ) -> Instruction {
+        let Self { rules, account_map, bank } = self;
+        if let Some(fault) =
+            find_predecessor_fault(kind, records, bank, &rules.time_zone, account_map)
+        {
+            return Instruction::Hold(self.describe_invalid_payment(kind, records, &fault.into()));
+        }
+        transaction.and_then(|valid| self.resolve_transaction(header, &valid)).unwrap_or_else(
+            |error| Instruction::Reject(self.describe_invalid_payment(kind, records, &error)),
+        )
+    }
+
+    fn describe_invalid_payment(
         self,
         kind: MessageKind,
         records @ [header, record]: [&Record; 2],
         error: &anyhow::Error,
-    ) -> Instruction {
+    ) -> InvalidTransaction {
         let fault = Fault::from_error(error, INVALID_FORMAT);
         let terms = PaymentTerms {
             date: find_stated_date(records),
@@ -304,13 +322,7 @@ impl DeliveryReader<'_> {
             Some(DerivedReturn { input, original, payer_bank }.into())
         };
         let derived_return = has_derived_reference.then(parse_derived_return).flatten();
-        Instruction::Reject(InvalidTransaction {
-            fault,
-            rows,
-            needs_record,
-            has_derived_reference,
-            derived_return,
-        })
+        InvalidTransaction { fault, rows, needs_record, has_derived_reference, derived_return }
     }
 
     fn resolve_transaction(

@@ -18,6 +18,7 @@ mod origin;
 mod original;
 mod original_groups;
 mod portable;
+mod predecessors;
 mod record;
 mod references;
 mod returns;
@@ -140,9 +141,9 @@ pub async fn read_message(
     input: impl Read + Seek,
     account_map: &AccountMap,
 ) -> Result<PaymentList, RunError> {
-    let read_directory = async { Ok(ledger.client.read_agent_directory().await?) };
-    let (rules, directory) = tokio::try_join!(MessageRules::read_ledger(ledger), read_directory)?;
-    match parse_message(input, &rules, &account_map.clone().with_directory(directory))? {
+    let read_history = async { Ok(ledger.client.read_agent_history().await?) };
+    let (rules, history) = tokio::try_join!(MessageRules::read_ledger(ledger), read_history)?;
+    match parse_message(input, &rules, &account_map.clone().with_history(history))? {
         Message::Transfers(list) => Ok(list),
         Message::Returns(message) => resolve_returns(ledger, message).await,
     }

@@ -12,6 +12,7 @@ use super::content::format_plaintext_remittance;
 use super::fault::{UNKNOWN_AGENT, WRONG_ACCOUNT_NUMBER, WithCode};
 use super::group_header::{Transaction, read_transactions};
 use super::kind::MessageKind;
+use super::predecessors::find_predecessor_fault;
 use super::record::Record;
 use super::xml_reader::MessageReader;
 use super::{AccountMap, MessageRules, fill_cells};
@@ -124,14 +125,20 @@ pub fn read_transfers(
     account_map: &AccountMap,
 ) -> Result<PaymentList> {
     let (mut builder, mut cells) = (rules.create_builder(), StringRecord::new());
-    let identity = read_transactions(reader, rules, |[_, record], transaction| {
+    let mut predecessor_fault = None;
+    let mut identity = read_transactions(reader, rules, |records @ [_, record], transaction| {
         let transaction = transaction?;
         let mut row = create_row(&transaction, account_map)?;
+        predecessor_fault = predecessor_fault.take().or_else(|| {
+            let (kind, bank) = (transaction.kind, row.payment.from.bank);
+            find_predecessor_fault(kind, records, bank, &rules.time_zone, account_map)
+        });
         row.payment.remittance = format_plaintext_remittance(transaction.kind, record);
         let [instruction, end_to_end, id] =
             ["PmtId/InstrId", "PmtId/EndToEndId", "PmtId/TxId"].map(|path| record.get_id(path));
         fill_cells(&mut cells, &row.payment, [instruction?, end_to_end?, id?, ""]);
         builder.add_row(row, &cells)
     })?;
+    identity.fault = predecessor_fault.or(identity.fault);
     builder.build_list(Source::Message(identity))
 }

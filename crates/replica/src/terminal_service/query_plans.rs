@@ -386,6 +386,14 @@ impl TerminalService {
                 let directory = inputs.ledger.view_committed().get_agent_directory();
                 return Ok(Plan::Answer(QueryAnswer::AgentDirectory(directory)));
             }
+            QueryKind::AgentHistory => {
+                let history = inputs.ledger.view_committed().get_agent_history();
+                return Ok(Plan::Answer(QueryAnswer::AgentHistory(history)));
+            }
+            QueryKind::RulesVersion { .. } => {
+                let version = inputs.ledger.get_approved_rules_version();
+                return Ok(Plan::Answer(QueryAnswer::RulesVersion(version)));
+            }
             QueryKind::Resolutions { ref reservations, max_wait_ms } => {
                 return self.plan_resolutions(
                     context.now,
@@ -399,9 +407,9 @@ impl TerminalService {
                 let rules = inputs.ledger.get_reference_rules(bank);
                 return Ok(Plan::Answer(QueryAnswer::ReferenceRules(rules)));
             }
-            QueryKind::Reference { .. }
-            | QueryKind::ReferenceStatuses { .. }
-            | QueryKind::TransactionStatuses { .. } => Err(Refusal::Malformed),
+            QueryKind::Reference { .. } | QueryKind::ReferenceStatuses { .. } => {
+                Err(Refusal::Malformed)
+            }
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
             | QueryKind::ProvenFeed(_)

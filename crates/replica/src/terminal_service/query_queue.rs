@@ -56,7 +56,8 @@ fn estimate_plan_time(kind: &QueryKind) -> Micros {
         | QueryKind::KeyChanges { .. }
         | QueryKind::NetPositions { .. }
         | QueryKind::RowReceipt { .. }
-        | QueryKind::TransactionStatuses { .. }
+        | QueryKind::RulesVersion { .. }
+        | QueryKind::AgentHistory
         | QueryKind::PaymentReceipt { .. }
         | QueryKind::ReferenceRules
         | QueryKind::LatestSummary

@@ -86,10 +86,10 @@ fn get_expected_row(kind: &QueryKind) -> &'static str {
         | QueryKind::BlockProof { .. }
         | QueryKind::KeyDirectory
         | QueryKind::Participants
+        | QueryKind::RulesVersion { .. }
+        | QueryKind::AgentHistory
         | QueryKind::AgentDirectory => "aaaa-aaa-a-",
-        QueryKind::Reference { .. }
-        | QueryKind::ReferenceStatuses { .. }
-        | QueryKind::TransactionStatuses { .. } => "-----------",
+        QueryKind::Reference { .. } | QueryKind::ReferenceStatuses { .. } => "-----------",
     }
 }
 
@@ -286,7 +286,7 @@ fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
         QueryKind::Feed { bank, start, row_limit },
         QueryKind::LegacyNetPositions { height },
         QueryKind::Reference { bank, reference: reference.clone() },
-        QueryKind::ReferenceStatuses { transfers: vec![transfer.clone()] },
+        QueryKind::ReferenceStatuses { transfers: vec![transfer] },
         QueryKind::Receipts { positions: vec![position] },
         QueryKind::ClosedDay { day: 1 },
         QueryKind::ClosedDay { day: 2 },
@@ -299,7 +299,8 @@ fn each_kind_of_key_learns_from_each_query_only_what_the_manual_grants() {
         QueryKind::NetPositions { height },
         QueryKind::Currency,
         QueryKind::RowReceipt { position },
-        QueryKind::TransactionStatuses { transfers: vec![transfer] },
+        QueryKind::RulesVersion { padding: 0 },
+        QueryKind::AgentHistory,
         QueryKind::PaymentStatuses { subjects: vec![StatusSubject::Reference(reference.clone())] },
         QueryKind::PaymentReceipt { position },
         QueryKind::ReferenceRules,
