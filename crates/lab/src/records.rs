@@ -164,6 +164,9 @@ pub struct ProcessUsage {
     pub cpu_us: Micros,
     /// By thread name, without a numeric suffix.
     pub thread_cpu_us: BTreeMap<String, Micros>,
+    /// The time for which they were runnable without a core.
+    #[serde(default)]
+    pub thread_wait_us: BTreeMap<String, Micros>,
     pub peak_rss_bytes: u64,
     pub peak_open_files: u64,
     pub peak_disk_bytes: u64,

@@ -12,6 +12,7 @@ use crate::records::ProcessUsage;
 enum CpuCounter {
     Process(i32),
     Thread(i32),
+    ThreadWait(i32),
 }
 
 /// The usage of one replica or load process by phase, across its restarts.
@@ -44,8 +45,11 @@ impl UsageMeter {
     }
 
     fn take_cpu_increase(&mut self, counter: CpuCounter, stat: &Stat) -> Micros {
-        let cpu_us = (stat.utime + stat.stime) * SECOND / procfs::ticks_per_second();
-        cpu_us.saturating_sub(self.cpu_times.insert(counter, cpu_us).unwrap_or(0))
+        self.take_increase(counter, (stat.utime + stat.stime) * SECOND / procfs::ticks_per_second())
+    }
+
+    fn take_increase(&mut self, counter: CpuCounter, total_us: Micros) -> Micros {
+        total_us.saturating_sub(self.cpu_times.insert(counter, total_us).unwrap_or(0))
     }
 
     pub fn sample_process(&mut self, process_id: Option<u32>) -> Option<()> {
@@ -53,10 +57,13 @@ impl UsageMeter {
         for thread in process.tasks().ok()?.flatten() {
             let Ok(stat) = thread.stat() else { continue };
             let cpu_us = self.take_cpu_increase(CpuCounter::Thread(thread.tid), &stat);
+            let total_wait_us = thread.schedstat().map_or(0, |times| times.run_delay / 1_000);
+            let wait_us = self.take_increase(CpuCounter::ThreadWait(thread.tid), total_wait_us);
             if let Some(usage) = self.get_usage() {
                 let name =
                     stat.comm.trim_end_matches(|end: char| end.is_ascii_digit() || end == '-');
                 *usage.thread_cpu_us.entry(name.into()).or_default() += cpu_us;
+                *usage.thread_wait_us.entry(name.into()).or_default() += wait_us;
             }
         }
         let (stat, open_file_count) = (process.stat().ok()?, process.fd_count().ok()? as u64);

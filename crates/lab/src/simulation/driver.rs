@@ -8,7 +8,7 @@ use wulan_replica::{Action, Event};
 use wulan_types::{ClientMessage, MILLISECOND, Micros, Record, ServerMessage, decode, encode};
 
 use super::check::{CheckResult, require};
-use super::cpu::{EVENT_COST, JOB_COST, PACKET_COST};
+use super::cpu::Thread;
 use super::machine::PendingCrash;
 use super::operator::apply_key_history;
 use super::queue::{MachineIndex, ProcessEvent, TerminalEvent, UNIX_START};
@@ -35,9 +35,7 @@ pub(super) fn handle_process_event(
             return Ok(());
         }
         ProcessEvent::Deliver { from, key_generation, message, .. } => {
-            machine
-                .cpu
-                .charge_background(world.plan.hardware.count_packets(&message) * PACKET_COST);
+            machine.cpu.charge_packets(&message);
             Event::Peer { from, key_generation, message: Rc::unwrap_or_clone(message) }
         }
         ProcessEvent::Submit { terminal, message } => match ClientMessage::decode(message) {
@@ -89,13 +87,13 @@ pub(super) fn handle_process_event(
         }
     };
     process.tracer.observe_event(now, &event);
+    machine.cpu.charge_event(Thread::Core, now, &event);
     process.core.handle_event(now - process.started_at, event);
-    machine.cpu.charge_core(now, EVENT_COST);
     machine.needs_poll = true;
     Ok(())
 }
 
-/// Polls the replica, performs its actions, and returns the crash that waits for this poll.
+/// Polls the replica unless it has deferred actions, performs the actions, and returns the crash that waits for this poll.
 pub(super) fn poll_replica(
     world: &mut World,
     router: &mut Router,
@@ -103,9 +101,22 @@ pub(super) fn poll_replica(
 ) -> Result<Option<PendingCrash>, String> {
     let (now, machine) = (world.queue.now, &mut world.machines[index]);
     let Some(process) = &mut machine.process else { return Ok(None) };
-    let mut actions = process.core.poll(now - process.started_at);
+    let mut actions = std::mem::take(&mut process.deferred_actions);
+    if actions.is_empty() {
+        process.polled_at = now;
+        actions = process.core.poll(now - process.started_at);
+        machine.cpu.charge_poll(Thread::Core, now, &actions);
+        for action in &actions {
+            if let Action::Append(Record::Block(block)) = action {
+                machine.cpu.charge_execution(Thread::Core, now, block.entries.len());
+            }
+        }
+        if !actions.is_empty() && machine.cpu.defers_outputs(Thread::Core, now) {
+            process.deferred_actions = actions;
+            return Ok(None);
+        }
+    }
     machine.traces.extend(process.trace_actions(now, &actions));
-    machine.cpu.charge_poll(now);
     let deadline = process.started_at + process.core.get_deadline();
     let needs_timer =
         std::mem::replace(&mut process.wake_at, deadline) != deadline || deadline <= now;
@@ -197,7 +208,7 @@ fn perform_action(
                 let delay = cpu.charge_verification(world.queue.now, request_count);
                 delay.max(world.sample_duration(world.plan.noise.mean_verification_us))
             } else {
-                cpu.charge_background(JOB_COST);
+                cpu.charge_job();
                 world.sample_duration(world.plan.noise.mean_job_us)
             };
             world.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
@@ -239,7 +250,6 @@ fn append_record(world: &mut World, index: MachineIndex, mut record: Record) -> 
     let machine = &mut world.machines[index];
     match &mut record {
         Record::Block(block) => {
-            machine.cpu.charge_execution(world.queue.now, block.entries.len());
             *block = world.invariants.check_block(block)?;
             world.keys.committee = world.invariants.get_committee().clone();
         }

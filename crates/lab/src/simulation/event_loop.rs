@@ -6,6 +6,7 @@ use wulan_types::{MILLISECOND, Micros};
 
 use super::attack::change_faulty_set;
 use super::check::CheckResult;
+use super::cpu::Thread;
 use super::disruptions::Disruptions;
 use super::driver::{handle_process_event, poll_replica};
 use super::operator::Operator;
@@ -76,14 +77,18 @@ impl<'a> Simulation<'a> {
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
     fn run_machine(&mut self, index: MachineIndex) -> CheckResult {
         let (now, machine) = (self.world.queue.now, &mut self.world.machines[index]);
-        if machine.inbox.is_empty() && !machine.needs_poll {
+        if machine.inbox.is_empty() && !machine.needs_poll && !machine.has_deferred_actions() {
             return Ok(());
         }
-        let ready_at = machine.cpu.get_ready_time(now);
+        let ready_at = machine.cpu.get_ready_time(Thread::Core, now);
         if ready_at > now {
             self.schedule_wake_up(index, ready_at);
             return Ok(());
         }
+        if machine.has_deferred_actions() {
+            self.poll_machine(index)?;
+        }
+        let machine = &mut self.world.machines[index];
         let tick = machine.get_tick();
         let mut inbox = std::mem::take(&mut machine.inbox);
         // A tick that ends late must not start the next one without its input.
@@ -97,10 +102,22 @@ impl<'a> Simulation<'a> {
             self.schedule_wake_up(index, tick.next_at.max(now + 1));
         }
         self.world.machines[index].inbox = inbox;
-        if std::mem::take(&mut self.world.machines[index].needs_poll)
-            && let Some(crash) = poll_replica(&mut self.world, &mut self.router, index)?
-        {
+        if std::mem::take(&mut self.world.machines[index].needs_poll) {
+            self.poll_machine(index)?;
+        }
+        Ok(())
+    }
+
+    fn poll_machine(&mut self, index: MachineIndex) -> CheckResult {
+        if let Some(crash) = poll_replica(&mut self.world, &mut self.router, index)? {
             self.disruptions.stop_machine(&mut self.world, crash.disruption_index, index, false);
+        }
+        let machine = &self.world.machines[index];
+        if machine.has_deferred_actions() {
+            self.schedule_wake_up(
+                index,
+                machine.cpu.get_ready_time(Thread::Core, self.world.queue.now),
+            );
         }
         Ok(())
     }

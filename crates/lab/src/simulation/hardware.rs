@@ -17,10 +17,25 @@ const STANDARD_PACKET_BYTES: usize = 1_450;
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Hardware {
-    /// One core runs the replica's state machine, and the others verify signatures.
+    /// All but one can verify signatures.
     pub core_count: u64,
-    /// The core thread's time to execute, log and answer one request.
-    pub entry_cost_us: Micros,
+    /// What the kernel and other programs use of them.
+    pub foreign_millicores: u64,
+    /// A thread's wait for a core on a fully used machine, as a multiple of its running time. Above
+    /// 0, the replica also gets scheduler statistics, and an iteration's outputs leave at its end.
+    pub run_queue_ratio: f64,
+    /// The time to execute, log and answer one request.
+    pub entry_cost_us: f64,
+    /// The core thread's time for each request in a peer's batch.
+    pub ordering_cost_us: f64,
+    /// Its time to admit, route and seal a terminal's request, if it is not `event_cost_us`.
+    pub admission_cost_us: f64,
+    /// Its time to handle one event, and to encode one message.
+    pub event_cost_us: Micros,
+    pub send_cost_us: Micros,
+    pub signature_cost_us: f64,
+    /// The links' time for each packet that they receive, and for one that they send.
+    pub packet_cost_us: Micros,
     pub packet_bytes: usize,
     /// The 1,450-byte packets that a machine can send and receive together.
     pub packets_per_s: Option<u32>,
@@ -49,7 +64,15 @@ impl Default for Hardware {
     fn default() -> Self {
         Self {
             core_count: 4,
-            entry_cost_us: 7,
+            foreign_millicores: 0,
+            run_queue_ratio: 0.0,
+            entry_cost_us: 7.0,
+            ordering_cost_us: 0.0,
+            admission_cost_us: 0.0,
+            event_cost_us: 2,
+            send_cost_us: 0,
+            signature_cost_us: 12.0,
+            packet_cost_us: 5,
             packet_bytes: STANDARD_PACKET_BYTES,
             packets_per_s: None,
             packet_cost_bytes: 0,
@@ -130,7 +153,20 @@ impl Hardware {
             (1e-6..=1e6).contains(&request_weight),
             "request_weight is {request_weight}, expected 0.000001 to 1000000"
         );
+        for (key, value) in [
+            ("run_queue_ratio", self.run_queue_ratio),
+            ("entry_cost_us", self.entry_cost_us),
+            ("ordering_cost_us", self.ordering_cost_us),
+            ("admission_cost_us", self.admission_cost_us),
+            ("signature_cost_us", self.signature_cost_us),
+        ] {
+            ensure!((0.0..=1e6).contains(&value), "{key} is {value}, expected 0 to 1000000");
+        }
         Ok(())
+    }
+
+    pub(super) fn has_scheduler(&self) -> bool {
+        self.run_queue_ratio > 0.0
     }
 
     /// Returns the bytes that `message` stands for.

@@ -124,6 +124,8 @@ impl World<'_> {
             violators: Violators::new(replica_count),
             committee: history.get_committee().clone(),
             deferred_events: Vec::new(),
+            polled_at: 0,
+            deferred_actions: Vec::new(),
             connections: Default::default(),
             port_monitor: super::client_port::create_monitor(self.plan),
         });

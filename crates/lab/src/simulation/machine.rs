@@ -34,6 +34,9 @@ pub(super) struct Process {
     pub committee: Arc<wulan_types::Committee>,
     /// The events that arrived during a pause.
     pub deferred_events: Vec<ProcessEvent>,
+    pub polled_at: Micros,
+    /// The actions of an iteration that has not ended.
+    pub deferred_actions: Vec<Action>,
     pub connections: BTreeMap<TerminalIndex, super::port_state::Connection>,
     pub port_monitor: wulan_replica::PortMonitor,
 }
@@ -41,7 +44,7 @@ pub(super) struct Process {
 impl Process {
     /// Observes the actions of one poll, and returns the traces that they finish.
     pub fn trace_actions(&self, now: Micros, actions: &[Action]) -> Vec<RequestTrace> {
-        actions.iter().for_each(|action| self.tracer.observe_action(now, now, action));
+        actions.iter().for_each(|action| self.tracer.observe_action(self.polled_at, now, action));
         for action in actions {
             if let Action::Receipts { block, recipients } = action {
                 let entries = &block.block.entries;
@@ -135,6 +138,10 @@ impl Machine {
     /// Returns whether the process has closed its link to `peer`.
     pub fn has_suspended(&self, now: Micros, peer: ReplicaId) -> bool {
         self.process.as_ref().is_some_and(|process| process.violators.is_suspended(now, peer))
+    }
+
+    pub fn has_deferred_actions(&self) -> bool {
+        self.process.as_ref().is_some_and(|process| !process.deferred_actions.is_empty())
     }
 
     /// Returns the tick of its process, on the simulation's clock.

@@ -191,7 +191,7 @@ fn finish_recovery(world: &mut World) {
 /// Starts the phase at `index`, or the healing after the last one.
 pub(super) fn start_phase(world: &mut World, index: usize) {
     if let Some(phase_index) = index.checked_sub(1) {
-        record_view_changes(world, phase_index);
+        record_usage(world, phase_index);
     }
     if index == world.plan.scenario.phases.len() {
         world.stage = Stage::Recovery;
@@ -200,20 +200,26 @@ pub(super) fn start_phase(world: &mut World, index: usize) {
     }
 }
 
-fn record_view_changes(world: &mut World, phase_index: usize) {
-    for machine in &world.machines[..world.plan.scenario.replicas] {
+fn record_usage(world: &mut World, phase_index: usize) {
+    for machine in &mut world.machines[..world.plan.scenario.replicas] {
         let replica_id = Some(machine.id);
         let usage = &mut world.observations.usage;
         let earlier = usage.iter().filter(|usage| usage.replica_id == replica_id);
         let view_changes = machine.count_view_changes_and_rollbacks(world.queue.now).0
             - earlier.map(|usage| usage.view_changes).sum::<u64>();
-        usage.push(ProcessUsage { replica_id, phase_index, view_changes, ..Default::default() });
+        usage.push(ProcessUsage {
+            replica_id,
+            phase_index,
+            view_changes,
+            ..machine.cpu.take_usage()
+        });
     }
 }
 
 fn start_phases(world: &mut World, terminals: &mut Terminals) {
     (world.stage, world.started_at) = (Stage::Phases, world.queue.now);
     world.links.start_phase(&world.plan.scenario, 0);
+    world.machines.iter_mut().for_each(|machine| drop(machine.cpu.take_usage()));
     for (index, interval) in world.plan.scenario.list_phase_intervals().into_iter().enumerate() {
         world.queue.schedule_after(interval.end, WorldEvent::StartPhase(index + 1));
     }

@@ -305,7 +305,7 @@ impl<'a> World<'a> {
         let environment = Environment {
             links: process.links.clone(),
             cpu_permille,
-            thread_load: None,
+            thread_load: machine.cpu.get_thread_load(),
             egress_permille,
             control_permille: self.links.get_control_permille(id),
             egress_queue_us,

@@ -57,6 +57,12 @@ pub struct PhaseSummary {
     pub replica_max_cores: f64,
     /// The mean over the replicas, by thread name.
     pub replica_thread_cores: BTreeMap<String, f64>,
+    /// The same for the time that the threads were runnable without a core.
+    #[serde(default)]
+    pub replica_thread_waits: BTreeMap<String, f64>,
+    /// The highest sum of both times among the replicas.
+    #[serde(default)]
+    pub replica_thread_peaks: BTreeMap<String, f64>,
     pub load_total_cores: f64,
     pub load_peak_open_files: u64,
     pub send_lag_p99_ms: f64,
@@ -210,8 +216,13 @@ impl PhaseSummary {
             self.replica_max_cores = self.replica_max_cores.max(count_cores(usage.cpu_us));
             self.replica_mean_disk_mb += usage.peak_disk_bytes as f64 / MEGABYTE / running_count;
             for (name, &cpu_us) in &usage.thread_cpu_us {
+                let wait_us = usage.thread_wait_us.get(name).copied().unwrap_or(0);
                 *self.replica_thread_cores.entry(name.clone()).or_default() +=
                     count_cores(cpu_us) / running_count;
+                *self.replica_thread_waits.entry(name.clone()).or_default() +=
+                    count_cores(wait_us) / running_count;
+                let peak = self.replica_thread_peaks.entry(name.clone()).or_default();
+                *peak = peak.max(count_cores(cpu_us + wait_us));
             }
         }
         let find_peak = |get_value: fn(&ProcessUsage) -> u64| {

@@ -128,9 +128,12 @@ impl Summary {
         let shares = phase.protocol_time_shares.iter();
         let protocols = shares.map(|(protocol, share)| format!("{protocol}={:.0}%", share * 100.0));
         let threads = phase.replica_thread_cores.iter();
-        let threads = threads
-            .filter(|(_, cores)| **cores >= MIN_THREAD_CORES)
-            .map(|(name, cores)| format!("{name}={cores:.2}"));
+        let threads =
+            threads.filter(|(_, cores)| **cores >= MIN_THREAD_CORES).map(|(name, cores)| {
+                let [wait, peak] = [&phase.replica_thread_waits, &phase.replica_thread_peaks]
+                    .map(|values| values.get(name).copied().unwrap_or(0.0));
+                format!("{name}={cores:.2}+{wait:.2}({peak:.2})")
+            });
         let refusals = phase.refusal_reasons.iter().map(|(name, count)| format!("{name}={count}"));
         let seconds = self.seconds.get(phase.get_second_indexes()).unwrap_or_default().iter();
         let series = seconds.map(|second| format!("{:.0}", second.p99_ms.unwrap_or(f64::INFINITY)));
@@ -151,7 +154,7 @@ impl Summary {
         writeln!(output, "{}", phase.name)?;
         for (label, items) in [
             ("protocols", protocols.collect::<Vec<_>>()),
-            ("thread cores", threads.collect()),
+            ("thread cores, running+runnable(highest)", threads.collect()),
             ("refusals", refusals.collect()),
             ("faults", returns.collect()),
             ("p99 ms of banks", impact.collect()),

@@ -54,7 +54,7 @@ fn burst_on_narrow_uplinks_does_not_stall_a_bare_quorum() {
     for protocol in [ProtocolKind::Leaderless, ProtocolKind::Zyzzyva] {
         let scenario = Scenario::parse_toml(BURST_SCENARIO).unwrap();
         let mut plan = Plan::from_scenario(scenario, Policy::Fixed(protocol), 0);
-        plan.set_hardware(Hardware { core_count: 64, entry_cost_us: 1, ..Hardware::default() });
+        plan.set_hardware(Hardware { core_count: 64, entry_cost_us: 1.0, ..Hardware::default() });
         add_disruption(&mut plan, 0..10 * SECOND, create_fault(FaultKind::Crash, &[3]));
         let gap_ms = run_checked(&plan).summary.phases[2].longest_gap_ms;
         assert!(gap_ms < 800.0, "longest_gap_ms is {gap_ms} under {protocol}");
@@ -152,7 +152,7 @@ fn overloaded_executors_keep_their_throughput_and_recover() {
 fn measure_gaps_after_tenfold_step(request_weight: u32) -> [f64; 4] {
     let hardware = Hardware {
         core_count: 2,
-        entry_cost_us: 70,
+        entry_cost_us: 70.0,
         request_weight: request_weight.into(),
         ..create_hardware()
     };
@@ -264,7 +264,7 @@ fn nothing_is_refused_below_capacity() {
 fn copies_that_a_burst_deferred_are_fetched_at_the_rate_of_idle_links() {
     let hardware = Hardware {
         core_count: 6,
-        entry_cost_us: 2,
+        entry_cost_us: 2.0,
         packets_per_s: Some(135_000),
         ..create_hardware()
     };
