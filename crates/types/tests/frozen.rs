@@ -55,3 +55,58 @@ fn shared_structs_keep_their_lengths() {
     let partial_header = encode(&(0u64, 1u64, [0u8; 72], Some([0u8; 52])));
     assert_eq!(encode(&decode::<BatchHeader>(&partial_header).unwrap()), partial_header);
 }
+
+/// The history's quota and the learner of rules versions 5 and 6 use this formula.
+#[test]
+fn estimate_of_a_shard_record_keeps_its_values() {
+    let estimates = [4, 7, 31, 100].map(|shard_count| {
+        [0, 300, 1_024, 4_096].map(|length| estimate_shard_record_bytes(length, shard_count))
+    });
+    assert_eq!(
+        estimates,
+        [
+            [167, 224, 586, 2_122],
+            [183, 221, 462, 1_486],
+            [215, 228, 308, 650],
+            [247, 252, 277, 387]
+        ]
+    );
+}
+
+/// So they do with the full length, which every form of a batch has.
+#[test]
+fn full_length_of_a_batch_keeps_its_values() {
+    let lengths = [4, 31].map(|replica_count| {
+        let cluster = testing::TestCluster::new(replica_count);
+        let (signer, keyring) =
+            (cluster.create_signer("terminal", 0, 0), cluster.create_keyring(1));
+        let [from, to] = [0, 1].map(|bank| AccountId { bank: BankId(bank), number: 9 });
+        let requests =
+            [(0, ""), (40, "invoice"), (862, ""), (2_000, "rent")].map(|(length, name)| {
+                let remittance = vec![7; length];
+                let operation =
+                    Operation::create_transfer(from, to, 5, name.parse().ok(), &remittance);
+                Request::sign_for_committee(
+                    &*signer,
+                    &cluster.committee,
+                    7,
+                    1,
+                    operation,
+                    &remittance,
+                )
+                .expect("the request is within the size limit")
+            });
+        let (tip, controls) = (Tip::default(), vec![Control::Complaint { epoch: 3, leader: 1 }]);
+        let coded = Batch::sign_coded(&keyring, tip, 11, controls.clone(), requests.to_vec());
+        let shard =
+            coded.create_forms(&[BatchForm::Shard(2)]).expect("the batch is full").remove(0);
+        let full = Batch::sign_with_holders(&keyring, tip, 11, controls, requests.to_vec(), None);
+        let empty = Batch::sign_with_holders(&keyring, tip, 11, Vec::new(), Vec::new(), None);
+        [empty, full, coded, shard].map(|batch| {
+            let decoded = Batch::decode(batch.get_bytes().clone()).expect("the form is valid");
+            assert_eq!(decoded.get_full_length(), batch.get_full_length());
+            batch.get_full_length()
+        })
+    });
+    assert_eq!(lengths, [[150, 3_876, 3_923, 3_923]; 2]);
+}

@@ -109,3 +109,10 @@ fn lane_over_its_quota_keeps_to_the_excess_rate_at_any_heartbeat_interval() {
     let max_bytes = DURATION_S * wulan_mempool::compute_excess_rate(BANK_COUNT.into());
     assert!(byte_count < max_bytes, "byte_count is {byte_count}, expected below {max_bytes}");
 }
+
+/// Rules version 6 closes a lane by this formula.
+#[test]
+fn excess_rate_keeps_its_values() {
+    let rates = [0, 4, 31, 100].map(wulan_mempool::compute_excess_rate);
+    assert_eq!(rates, [8_192, 12_288, 39_936, 110_592]);
+}
