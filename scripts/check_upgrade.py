@@ -2,7 +2,7 @@
 
 With --new, the script upgrades the cluster with real processes and checks the result.
 With --sample, it writes the archive that crates/cli/tests/upgrade reads.
-From release 0.5.0, it upgrades one member at a time instead, and needs the Python package.
+From release 0.5.0 on, it needs the Python package. From 0.6.0, it upgrades one member at a time.
 """
 
 import argparse
@@ -23,11 +23,14 @@ from typing import Any
 # With one of six stopped, partial replication still leaves one running member a compact form.
 BANKS = [f"bank-{index}" for index in range(6)]
 QUORUM = 4
-RULES_VERSION = 5
+# The rules after a migration, and the latest ones.
+BASE_RULES_VERSION = 5
+RULES_VERSION = 7
 CRASH_COUNT = 3
 ACCOUNT_COUNT = 10
 BALANCE = 100_000_000
 LOG_TAIL_CHARACTERS = 1_000
+RENT_PAYMENT = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
 # Below the kernel's ephemeral ports, which any connection can take while a replica is stopped.
 PORTS = iter(random.sample(range(8_000, 9_900), 1_000))
 
@@ -155,7 +158,9 @@ def run_every_operation(cluster: Cluster, protocol: str) -> None:
     cluster.apply_proposal("protocols", f"protocols --pin {protocol}")
     payment = "transfer --from 0-100 --to 1-1 --amount 300 --remittance invoice"
     cluster.send_request(f"{payment} --receipt receipt.json", "terminal.key")
-    cluster.send_request("transfer --from 0-9 --to 1-1 --amount 1", "terminal.key", 3)
+    cluster.send_request(
+        "transfer --from 0-9 --to 1-1 --amount 1 --reference more", "terminal.key", 3
+    )
     cluster.send_request("balance 0-100", "terminal.key")
 
 
@@ -263,8 +268,7 @@ def create_history(cluster: Cluster, protocol: str) -> list[subprocess.Popen[byt
     if cluster.is_version_4:
         pay_in_every_replication_mode(cluster)
     if not cluster.is_version_1:
-        payment = "transfer --from 0-1 --to 0-2 --amount 7 --remittance rent --reference rent"
-        cluster.send_request(payment, "terminal.key")
+        cluster.send_request(RENT_PAYMENT, "terminal.key")
         cluster.apply_proposal("day", "close-day --day 1")
         cluster.apply_proposal("limits", "reference-limits --bank 1 --capacity 9 --window-hours 9")
         replace_replica_keys(cluster, 2)
@@ -411,6 +415,17 @@ def check_second_delivery(cluster: Cluster) -> None:
     cluster.send_request("transfer --file new.xml --account-map accounts.csv", key)
 
 
+def has_latest_rules(cluster: Cluster) -> bool:
+    return all(cluster.get_status(bank)["rules_version"] == RULES_VERSION for bank in BANKS)
+
+
+def check_repeated_reference(cluster: Cluster) -> None:
+    balance = cluster.send_request("balance 0-1", "terminal.key")["balance"]
+    cluster.send_request(RENT_PAYMENT, "terminal.key")
+    if cluster.send_request("balance 0-1", "terminal.key")["balance"] != balance:
+        raise RuntimeError("the reference of the earlier release was paid again")
+
+
 def check_audits(cluster: Cluster) -> None:
     """Waits until no member is faulty and every audit passes."""
     wait_until(lambda: all(cluster.get_status(bank)["fault_margin"] == 1 for bank in BANKS))
@@ -445,19 +460,23 @@ def check_upgrade(old: Cluster, new: Cluster, amounts: range) -> None:
     if result["status"] != "settled":
         raise RuntimeError(f"the old receipt does not verify: {result}")
     check_payment_file(new, amounts)
-    new.send_request("transfer --from 0-100 --to 2-2 --amount 4000", "terminal.key")
+    new.send_request("transfer --from 0-100 --to 2-2 --amount 4000 --reference all", "terminal.key")
     new.send_request("transfer --from 0-100 --to 2-2 --amount 1", "terminal.key", 3)
     check_audits(new)
-    if new.get_status(BANKS[0])["rules_version"] != RULES_VERSION:
-        raise RuntimeError(f"the rules version is not {RULES_VERSION}")
+    if new.get_status(BANKS[0])["rules_version"] != BASE_RULES_VERSION:
+        raise RuntimeError(f"the rules version is not {BASE_RULES_VERSION}")
     if (old.directory / "message.xml").exists():
         if old.is_version_4:
             check_old_terminal(old)
         check_second_delivery(new)
     wait_until(lambda: not any(new.directory.glob("*/data/legacy")))
+    new.apply_proposal("rules", f"rules --version {RULES_VERSION}")
+    wait_until(lambda: order_read(new) and has_latest_rules(new))
     kill_processes(*replicas)
     replicas = new.start_replicas()
-    new.send_request("transfer --from 0-1 --to 2-2 --amount 1 --remittance last", "terminal.key")
+    if not old.is_version_1:
+        check_repeated_reference(new)
+    new.send_request("transfer --from 0-1 --to 2-2 --amount 1 --reference last", "terminal.key")
     check_audits(new)
     new.apply_proposal("retention", "retention --duration-s 1")
     wait_until(lambda: order_read(new) and new.get_status(BANKS[1])["history"]["watermark"] > 1)
@@ -481,7 +500,7 @@ def main() -> None:
         old = Cluster(arguments.old, directory, cleanup)
         if old.is_current:
             sys.path.append(str(Path(__file__).parents[1]))
-            from tests.history.release_5 import check_release
+            from tests.history.recent_releases import check_release
 
             return check_release(old.binary, arguments.new, arguments.sample, directory)
         create_homes(old)

@@ -34,6 +34,13 @@ pub fn run_wulan(cluster: &Cluster, bank: ReplicaId, arguments: &str) -> (i32, V
     (output.status.code().unwrap(), serde_json::from_slice(&output.stdout).unwrap())
 }
 
+pub fn read_expected(cluster: &Cluster, name: &str) -> Value {
+    serde_json::from_slice(
+        &std::fs::read(cluster.get_path().join(format!("expected/{name}.json"))).unwrap(),
+    )
+    .unwrap()
+}
+
 pub fn read_terminal_key(cluster: &Cluster) -> Arc<dyn Signer> {
     read_key(cluster, "terminal.key")
 }

@@ -25,7 +25,7 @@ mod history_gaps;
 mod invented_blocks;
 mod legacy_log;
 mod logged_votes;
-mod release_5;
+mod recent_releases;
 mod reported_logs;
 mod stored_data;
 

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use serde_json::Value;
 use wulan_storage::history::HistoryReader;
 use wulan_types::*;
 
@@ -37,13 +36,6 @@ fn audit_reads_a_directory_whose_upgrade_was_killed_before_its_manifest() {
     }
     let (code, audit) = run_wulan(&cluster, 0, "audit");
     assert_eq!((code, &audit["block_count"]), (0, &expected.1["block_count"]), "{audit}");
-}
-
-fn read_expected(cluster: &Cluster, name: &str) -> Value {
-    serde_json::from_slice(
-        &std::fs::read(cluster.get_path().join(format!("expected/{name}.json"))).unwrap(),
-    )
-    .unwrap()
 }
 
 fn audit_totals_and_receipts_are_equal_before_and_after_the_upgrade(sample: Sample) {
