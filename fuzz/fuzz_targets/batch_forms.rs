@@ -14,12 +14,16 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Ok(ClientMessage::Request(request)) = ClientMessage::decode(input.to_vec().into()) else {
         return;
     };
+    // No lane orders an extracted payment.
+    if request.get_bytes()[0] == 5 {
+        return;
+    }
     let (requests, holders) = (vec![request; 2], Some((0..5).collect()));
     let coded = Batch::sign_coded(&KEYRING, Tip::default(), 0, Vec::new(), requests.clone());
     let shards = coded.create_forms(&[1, 4, 6].map(BatchForm::Shard)).unwrap_or_default();
     let recovered = Batch::recover_share(&Vec::from_iter(shards.iter().cloned().map(Arc::new)), 0);
     assert_eq!(recovered.is_some(), coded.is_coded());
-    assert!(recovered.is_none_or(|batch| batch.list_full_requests().eq(requests.clone())));
+    assert!(recovered.is_none_or(|batch| batch.list_signed_requests().eq(requests.clone())));
     let full = Batch::sign_with_holders(&KEYRING, Tip::default(), 0, Vec::new(), requests, holders);
     for form in full.create_compact_form().into_iter().chain([full, coded]).chain(shards) {
         assert_eq!(Batch::decode(form.get_bytes().clone()), Ok(form));

@@ -143,7 +143,10 @@ impl Verifier {
             }
             (QueryKind::Receipts { positions }, QueryAnswer::InvalidRemittance(invalid)) => {
                 positions.contains(&invalid.receipt.get_position())
-                    && invalid.proof.digest == invalid.receipt.proof.entry.request_digest
+                    && invalid.proof.verify_fault(
+                        &self.get_committee(),
+                        &invalid.receipt.proof.entry.request_digest,
+                    )
                     && self.verify_receipt(&invalid.receipt)
             }
             (QueryKind::RowReceipt { position }, QueryAnswer::Receipt(receipt)) => {

@@ -1,7 +1,5 @@
 //! Settings, and the limits for one lane that follow from them.
 
-use std::borrow::Borrow;
-
 use serde::{Deserialize, Serialize};
 use wulan_types::{
     Batch, CompactRequest, MAX_BATCH_BYTES, MAX_REQUEST_BYTES, MILLISECOND, Micros,
@@ -130,7 +128,7 @@ impl Limits {
 
     pub fn compute_requests_cost(&self, requests: &[Request]) -> Nanos {
         let byte_count = requests.iter().map(|request| request.get_bytes().len()).sum();
-        self.compute_payload_cost(byte_count, count_signatures(requests))
+        self.compute_payload_cost(byte_count, requests.iter().map(Request::count_signatures).sum())
     }
 
     /// Returns the bytes that a lane at its rate limit carries at `cost`.
@@ -139,18 +137,14 @@ impl Limits {
     }
 
     pub fn compute_batch_cost(&self, batch: &Batch) -> Nanos {
-        self.compute_payload_cost(batch.get_full_length(), count_signatures(&batch.requests))
-            .max(self.min_batch_cost)
+        // Every payment of a bundle counts as a request, and so does every approval.
+        let request_count = batch.requests.iter().map(CompactRequest::count_signatures).sum();
+        self.compute_payload_cost(batch.get_full_length(), request_count).max(self.min_batch_cost)
     }
 }
 
-/// The request rate limits verification, so every approval counts as one more request.
-fn count_signatures(requests: &[impl Borrow<CompactRequest>]) -> usize {
-    requests.iter().map(|request| request.borrow().count_signatures()).sum()
-}
-
 pub(crate) fn compute_request_memory(request: &Request) -> usize {
-    request.get_bytes().len() + size_of::<Request>()
+    request.get_bytes().len() + size_of_val(request.list_payments())
 }
 
 /// Returns what a forwarded request counts against a grant.

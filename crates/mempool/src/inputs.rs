@@ -17,6 +17,8 @@ pub struct Inputs {
     pub is_clock_needed: bool,
     /// Whether the own lane has used up its quota of the history.
     pub is_over_quota: bool,
+    /// Whether a committed block has activated bundles. Until then none is stored, sealed or acked.
+    pub permits_bundles: bool,
     /// The banks that have used up theirs.
     pub refused_banks: BTreeSet<BankId>,
     /// Whether this replica certifies blocks late. It then sheds terminals and forwards.

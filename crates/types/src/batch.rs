@@ -3,7 +3,9 @@
 mod decoding;
 mod forms;
 mod layout;
+mod selection;
 mod signatures;
+mod spans;
 mod unhashed;
 
 use std::sync::Arc;
@@ -14,17 +16,19 @@ use serde::{Deserialize, Serialize};
 
 use self::layout::{Sections, SignatureColumn};
 use self::signatures::SignatureTree;
+use self::spans::{BundleSpan, SignedItem, append_hashed_spans};
 use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
-use crate::request_record::RequestRecord;
 use crate::request_size::SIGNATURE_BYTES;
+use crate::signed_record::SignedRecord;
 use crate::{
     BatchHeader, Committee, CompactRequest, Control, Digest, Keyring, Micros, PartialReplication,
-    ReplicaId, ReplicaSet, Request, ShardCode, SignatureCheck, Signed, Tip, encode, encode_into,
-    hash_bytes, hash_value,
+    ReplicaId, ReplicaSet, Request, ShardCode, Signature, SignatureCheck, Signed, Tip, encode,
+    encode_into, hash_bytes, hash_value,
 };
 
 pub use self::layout::KeyTable;
+pub use self::selection::RequestSelection;
 
 /// The largest encoded batch.
 pub const MAX_BATCH_BYTES: usize = 1024 * 1024;
@@ -86,19 +90,20 @@ pub struct Batch {
     pub id: BatchId,
     pub header: Signed<BatchHeader>,
     pub controls: Vec<Control>,
-    /// Shared by all forms that are created from this one.
+    /// The single requests, and each payment of a bundle. Shared by the forms created from this one.
     pub requests: Arc<[CompactRequest]>,
+    bundles: Arc<[BundleSpan]>,
     form: BatchForm,
     bytes: Bytes,
     sections: Sections,
-    /// The terminals' signatures, or nothing in a compact or thin form.
+    /// The single requests' signatures, or nothing in a compact or thin form.
     signatures: Bytes,
     /// The cluster and the code that the requests name, unless they differ or this is unknown.
     request_domain: Option<(Digest, Option<ShardCode>)>,
     /// See [`Self::with_terminal_rows`].
     terminal_rows: Option<Bytes>,
     full_length: usize,
-    /// Of the requests, if this replica has sealed the batch and it is coded.
+    /// Of the single requests and bundles, if this replica has sealed the batch and it is coded.
     trees: Arc<[TreeCache]>,
 }
 
@@ -131,32 +136,41 @@ fn hash_payload(
     signature_code: Option<ShardCode>,
     controls: &[Control],
     requests: &[CompactRequest],
+    bundles: &[BundleSpan],
     signatures: &[u8],
 ) -> Digest {
     if let Some(code) = signature_code {
         return SignatureTree::new(code, signatures).get_root();
     }
     // Request digests stand in for their bytes, so that a payload is hashed once.
-    let mut body = encode(controls);
-    body.reserve_exact(requests.len() * (size_of::<Digest>() + SIGNATURE_BYTES));
-    for (request, signature) in requests.iter().zip(signatures.chunks(SIGNATURE_BYTES)) {
+    let (mut body, mut start) = (encode(controls), 0);
+    if !bundles.is_empty() {
+        append_hashed_spans(&mut body, bundles);
+    }
+    body.reserve_exact(signatures.len() / SIGNATURE_BYTES * size_of::<(Digest, Signature)>());
+    let singles = (bundles.iter().map(|span| (span.indexes.start, span.indexes.end)))
+        .chain([(requests.len(), requests.len())])
+        .flat_map(|(end, next_start)| &requests[std::mem::replace(&mut start, next_start)..end]);
+    for (request, signature) in singles.zip(signatures.chunks(SIGNATURE_BYTES)) {
         body.extend_from_slice(&request.digest.0);
         body.extend_from_slice(signature);
     }
-    hash_bytes("payload", &body)
+    hash_bytes(if bundles.is_empty() { "payload" } else { "bundled-payload" }, &body)
 }
 
-fn collect_signatures(records: &[RequestRecord]) -> Vec<u8> {
-    Vec::from_iter(records.iter().map(|record| record.signature.0)).into_flattened()
+/// Returns the signatures of the single requests.
+fn collect_signatures(records: &[SignedRecord]) -> Vec<u8> {
+    let singles = records.iter().filter_map(SignedRecord::get_single);
+    Vec::from_iter(singles.map(|record| record.signature.0)).into_flattened()
 }
 
-fn find_request_domain(records: &[RequestRecord]) -> Option<(Digest, Option<ShardCode>)> {
+fn find_request_domain(records: &[SignedRecord]) -> Option<(Digest, Option<ShardCode>)> {
+    let mut domains = records.iter().map(SignedRecord::get_domain);
     let (cluster_id, code) =
-        (records.first()?.fields.cluster_id, records.iter().find_map(RequestRecord::get_code));
-    let is_equal = |record: &RequestRecord| {
-        record.fields.cluster_id == cluster_id && record.get_code().or(code) == code
-    };
-    records.iter().all(is_equal).then_some((cluster_id, code))
+        (domains.clone().next()?.0, domains.clone().find_map(|(_, code)| code));
+    domains
+        .all(|domain| domain.0 == cluster_id && domain.1.or(code) == code)
+        .then_some((cluster_id, code))
 }
 
 /// Returns whether the compact form of `requests` decodes to the same requests. Otherwise members
@@ -167,15 +181,38 @@ fn has_compact_form(requests: &[CompactRequest]) -> bool {
     !requests.is_empty() && is_unambiguous
 }
 
-fn hash_compact_payload(controls: &[Control], requests: &[CompactRequest]) -> Digest {
+fn hash_compact_payload(
+    controls: &[Control],
+    requests: &[CompactRequest],
+    bundles: &[BundleSpan],
+) -> Digest {
     let mut body = encode(controls);
+    if !bundles.is_empty() {
+        append_hashed_spans(&mut body, bundles);
+    }
     body.reserve_exact(requests.len() * 2 * COMPACT_TRANSFER_BYTES);
     requests.iter().for_each(|request| encode_into(&mut body, request));
-    hash_bytes("compact-payload", &body)
+    hash_bytes(if bundles.is_empty() { "compact-payload" } else { "bundled-compact" }, &body)
 }
 
-fn count_request_bytes(records: &[RequestRecord]) -> usize {
-    records.iter().map(RequestRecord::get_plain_length).sum()
+fn count_request_bytes(records: &[SignedRecord]) -> usize {
+    records.iter().map(SignedRecord::get_plain_length).sum()
+}
+
+/// Returns the payments of `signed_requests`, and the spans of the bundles among them.
+fn expand_bundles(signed_requests: &[Request]) -> (Arc<[CompactRequest]>, Arc<[BundleSpan]>) {
+    let (mut requests, mut spans) = (Vec::with_capacity(signed_requests.len()), Vec::new());
+    for request in signed_requests {
+        let payments = request.list_payments();
+        if request.is_bundle() {
+            let SignatureCheck { digest, signature, .. } = request.create_signature_check();
+            let mut span = BundleSpan::new(&spans, requests.len(), payments.len(), signature);
+            span.digest = digest;
+            spans.push(span);
+        }
+        requests.extend(payments.iter().map(|payment| CompactRequest::clone(payment)));
+    }
+    (requests.into(), spans.into())
 }
 
 /// Returns the length of the plain full form whose requests take `request_bytes`.
@@ -261,17 +298,17 @@ impl Batch {
         full_requests: &[Request],
         assignment: Option<(ReplicaSet, Option<ShardCode>, bool)>,
     ) -> Self {
-        let records: Vec<_> = full_requests.iter().map(Request::get_record).collect();
+        let records: Vec<_> = full_requests.iter().map(Request::get_signed_record).collect();
         let request_bytes = count_request_bytes(&records);
-        let requests: Arc<[_]> =
-            full_requests.iter().map(|request| CompactRequest::clone(request)).collect();
+        let (requests, bundles) = expand_bundles(full_requests);
+        let signatures = collect_signatures(&records);
         let partial = assignment.filter(|_| has_compact_form(&requests)).map(
             |(holders, code, has_coded_signatures)| {
-                let compact_digest = hash_compact_payload(&controls, &requests);
+                let compact_digest = hash_compact_payload(&controls, &requests, &bundles);
                 PartialReplication {
                     holders,
                     code,
-                    has_coded_signatures,
+                    has_coded_signatures: has_coded_signatures && !signatures.is_empty(),
                     compact_digest,
                     request_bytes: request_bytes as u32,
                 }
@@ -287,7 +324,8 @@ impl Batch {
                 signature_code,
                 &controls,
                 &requests,
-                &collect_signatures(&records),
+                &bundles,
+                &signatures,
             ),
             partial,
         });
@@ -303,6 +341,7 @@ impl Batch {
             header,
             controls,
             requests,
+            bundles,
             form: BatchForm::Full,
             sections: Sections { signatures: bytes.len()..bytes.len(), ..Sections::default() },
             bytes,
@@ -376,26 +415,45 @@ impl Batch {
         }
     }
 
-    /// Lists the records of the ascending `indexes`, with their request digests.
-    fn select_records(&self, indexes: &[u32]) -> impl Iterator<Item = (RequestRecord<'_>, Digest)> {
-        let end = indexes.last().map_or(0, |last| last.saturating_add(1));
-        let mut indexes = indexes.iter().peekable();
-        (0..end)
-            .zip(self.list_records().zip(self.requests.iter()))
-            .filter(move |(index, _)| indexes.next_if_eq(&index).is_some())
-            .map(|(_, (record, request))| (record, request.digest))
+    /// Returns how many signatures [`Self::add_checks`] appends.
+    pub fn count_signatures(&self) -> usize {
+        let inner_count: usize =
+            self.requests.iter().map(|request| request.count_signatures() - 1).sum();
+        1 + self.count_single_requests() + self.bundles.len() + inner_count
     }
 
-    /// Lists copies of the signed requests, without hashing them. Only the full form yields any.
-    pub fn list_full_requests(&self) -> impl Iterator<Item = Request> {
-        let records = self.list_records().zip(self.requests.iter()).take_while(|_| self.is_full());
-        records.filter_map(|(record, request)| record.create_request(request.digest))
+    fn get_signed_digest(&self, item: SignedItem) -> Digest {
+        match item {
+            SignedItem::Single(index, _) => self.requests[index].digest,
+            SignedItem::Bundle(span) => span.digest,
+        }
     }
 
-    /// Like [`Self::list_full_requests`], for the ascending `indexes` only.
-    pub fn select_requests(&self, indexes: &[u32]) -> Vec<Request> {
-        let records = self.select_records(indexes).take_while(|_| self.is_full());
-        records.filter_map(|(record, digest)| record.create_request(digest)).collect()
+    /// Lists [`Request::get_signed_digest`] of each single request and bundle.
+    pub fn list_signed_digests(&self) -> impl Iterator<Item = Digest> {
+        self.list_items().map(|item| self.get_signed_digest(item))
+    }
+
+    /// Returns the terminal's signature of `item`, if this form has it.
+    fn create_item_check(&self, item: SignedItem) -> Option<SignatureCheck> {
+        let signature = match item {
+            SignedItem::Single(_, index) => Signature(*self.signatures.as_chunks().0.get(index)?),
+            SignedItem::Bundle(span) => span.signature,
+        };
+        let key = self.requests[item.get_indexes().start].id.terminal;
+        Some(SignatureCheck { key, digest: self.get_signed_digest(item), signature })
+    }
+
+    /// Returns the terminal's signature that covers the request at `index`, if this form has it.
+    pub fn create_signature_check(&self, index: usize) -> Option<SignatureCheck> {
+        self.create_item_check(self.find_item(index)?)
+    }
+
+    /// Lists the terminals' signatures that this form has, each with the first request that it covers.
+    pub fn list_signature_checks(&self) -> impl Iterator<Item = (&CompactRequest, SignatureCheck)> {
+        self.list_items().filter_map(|item| {
+            Some((&self.requests[item.get_indexes().start], self.create_item_check(item)?))
+        })
     }
 
     /// Appends the owner's and the requests' signatures. Returns false if the batch is invalid
@@ -404,12 +462,9 @@ impl Batch {
     pub fn add_checks(&self, committee: &Committee, checks: &mut Vec<SignatureCheck>) -> bool {
         let Some(check) = committee.create_signed_check(&self.header) else { return false };
         checks.push(check);
-        for (request, signature) in self.requests.iter().zip(self.signatures.as_chunks().0) {
-            request.add_signature_checks(
-                crate::Signature(*signature),
-                &committee.cluster_id,
-                checks,
-            );
+        checks.extend(self.list_signature_checks().map(|(_, check)| check));
+        for request in self.requests.iter() {
+            request.add_operation_checks(&committee.cluster_id, checks);
         }
         let is_own_domain = |(cluster_id, code): (Digest, Option<ShardCode>)| {
             cluster_id == committee.cluster_id

@@ -32,7 +32,7 @@ pub(crate) fn compute_salt(id: &RequestId, remittance_digest: &Digest) -> Salt {
     get_first_half(&hash_value("salt", &(id, remittance_digest)))
 }
 
-fn get_first_half(digest: &Digest) -> [u8; 16] {
+pub(crate) fn get_first_half(digest: &Digest) -> [u8; 16] {
     digest.0.as_chunks().0[0]
 }
 
@@ -156,6 +156,46 @@ pub(crate) fn compute_roots(branches: &[Branch]) -> Vec<ShardRoot> {
     digests.iter().map(|digest| ShardRoot { code, node: get_first_half(digest) }).collect()
 }
 
+/// Returns as many `branches` as there are data shards, with ascending indexes, if there are enough.
+pub(crate) fn select_distinct_branches<'a>(
+    branches: impl Iterator<Item = Branch<'a>>,
+) -> Option<Vec<Branch<'a>>> {
+    let mut branches = Vec::from_iter(branches);
+    branches.sort_unstable_by_key(|branch| branch.index);
+    branches.dedup_by_key(|branch| branch.index);
+    Some(branches.get(..branches.first()?.code.get_data_shard_count())?.to_vec())
+}
+
+/// Returns each of `branches` after its index.
+pub(crate) fn encode_proof(branches: &[Branch]) -> Vec<u8> {
+    branches
+        .iter()
+        .flat_map(|branch| [&branch.index].into_iter().chain(branch.bytes))
+        .copied()
+        .collect()
+}
+
+/// Reverses [`encode_proof`], and returns the common root. The caller has checked the length.
+pub(crate) fn parse_proof(
+    code: ShardCode,
+    salt: Salt,
+    bytes: &[u8],
+) -> Result<(ShardRoot, Vec<Branch<'_>>), DecodeError> {
+    let chunks = bytes.chunks(bytes.len() / code.get_data_shard_count());
+    let branches: Vec<_> =
+        chunks.map(|chunk| Branch { code, salt, index: chunk[0], bytes: &chunk[1..] }).collect();
+    if !branches.is_sorted_by(|left, right| left.index < right.index)
+        || branches.iter().any(|branch| usize::from(branch.index) >= code.get_shard_count())
+    {
+        return Err(DecodeError("a proof's indexes must ascend below shard_count".into()));
+    }
+    let roots = compute_roots(&branches);
+    if roots.iter().any(|root| *root != roots[0]) {
+        return Err(DecodeError("the shards of a proof have different roots".into()));
+    }
+    Ok((roots[0], branches))
+}
+
 /// Requires as many `branches` as there are data shards, with distinct indexes.
 pub(crate) fn decode_branches(branches: &[Branch], remittance_length: usize) -> Vec<u8> {
     decode_shards(
@@ -242,6 +282,10 @@ impl ShardCode {
         self.get_shard_length(remittance_length) + NODE_BYTES * self.get_depth()
     }
 
+    pub(crate) fn get_proof_length(self, remittance_length: usize) -> usize {
+        self.get_data_shard_count() * (1 + self.get_branch_length(remittance_length))
+    }
+
     /// Returns whether a salt and a branch are shorter than the remittance.
     pub(crate) fn saves_bytes(self, remittance_length: usize) -> bool {
         size_of::<Salt>() + self.get_branch_length(remittance_length) < remittance_length
@@ -298,8 +342,11 @@ pub(crate) struct ShardTree {
 
 impl ShardTree {
     pub fn new(code: ShardCode, id: &RequestId, remittance: &[u8]) -> Self {
-        let salt = compute_salt(id, &hash_remittance(remittance));
-        Self { salt, code, shards: Shards::new(code, remittance), nodes: Vec::new() }.hash_shards()
+        Self::with_salt(code, compute_salt(id, &hash_remittance(remittance)), remittance)
+    }
+
+    pub fn with_salt(code: ShardCode, salt: Salt, input: &[u8]) -> Self {
+        Self { salt, code, shards: Shards::new(code, input), nodes: Vec::new() }.hash_shards()
     }
 
     fn hash_shards(mut self) -> Self {

@@ -3,14 +3,19 @@
 use std::borrow::Borrow;
 use std::fmt;
 use std::ops::Deref;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::bundle::{
+    BUNDLE_VERSION, Bundle, BundleContent, BundleRecord, EXTRACTED_VERSION, PaymentPath,
+};
 use crate::coding::TreeCache;
 use crate::encoding::implement_borsh_as_bytes;
-use crate::request_record::{Content, RequestRecord};
-use crate::request_size::{MAX_REQUEST_BYTES, check_size};
+use crate::request_record::{RequestRecord, split_signature};
+use crate::request_size::{MAX_REQUEST_BYTES, SIGNATURE_BYTES, check_size};
+use crate::signed_record::SignedRecord;
 use crate::{
     BankAction, Committee, DecodeError, Digest, MAX_REFERENCE_BYTES, MAX_TERMS_BYTES, Micros,
     NONCE_BYTES, Operation, RequestId, SHARD_ROOT_BYTES, ShardCode, Signable, Signature,
@@ -38,7 +43,7 @@ pub struct CompactRequest {
 }
 
 impl CompactRequest {
-    /// Returns how many signatures [`Request::add_checks`] appends.
+    /// Returns how many signatures [`Request::add_checks`] appends if this request travels alone.
     pub fn count_signatures(&self) -> usize {
         match &self.operation {
             Operation::Consortium(request) => {
@@ -55,14 +60,12 @@ impl CompactRequest {
         }
     }
 
-    /// See [`Request::add_checks`]. `signature` is the terminal's.
-    pub(crate) fn add_signature_checks(
+    /// Appends the signatures inside the operation.
+    pub(crate) fn add_operation_checks(
         &self,
-        signature: Signature,
         cluster_id: &Digest,
         checks: &mut Vec<SignatureCheck>,
     ) {
-        checks.push(SignatureCheck { key: self.id.terminal, digest: self.digest, signature });
         if let Operation::Consortium(request) = &self.operation {
             let digest = request.proposal.compute_digest(cluster_id);
             checks.extend(request.approvals.iter().map(|approval| SignatureCheck {
@@ -84,11 +87,27 @@ impl CompactRequest {
     }
 }
 
+#[derive(Clone)]
+pub(crate) enum RequestKind {
+    Single,
+    /// A single request that this process has created. Its signature may be zero.
+    Local,
+    Bundle(Arc<Bundle>),
+    /// A payment with the path to the digest of its bundle.
+    Extracted {
+        bundle_digest: Arc<Digest>,
+        body_offset: u32,
+    },
+}
+
 /// A parsed request that shares its encoding. Its signature is not necessarily verified.
+///
+/// A [bundle](Self::is_bundle) is one request, with the fields and the remittance of its first payment.
 #[derive(Clone)]
 pub struct Request {
     compact: CompactRequest,
     bytes: Bytes,
+    pub(crate) kind: RequestKind,
     pub(crate) tree: TreeCache,
 }
 
@@ -185,27 +204,96 @@ impl Request {
         record.check_id()?;
         let digest = record.compute_digest()?;
         record.signature = sign_digest(&digest)?;
-        Ok(record.create_request(digest).expect("a new record is whole"))
+        let request = record.create_request(digest).expect("a new record is whole");
+        Ok(Self { kind: RequestKind::Local, ..request })
     }
 
-    /// Parses and hashes a request without copying it. See also [`Self::has_valid_root`].
+    /// Returns whether [`Self::create_signed`] has created this request. Only then may a client sign
+    /// it again: decoded bytes can name any key.
+    pub fn is_local(&self) -> bool {
+        matches!(self.kind, RequestKind::Local)
+    }
+
+    /// Returns this single request with `signature`.
+    #[must_use]
+    pub fn with_signature(&self, signature: Signature) -> Self {
+        let bytes = [self.get_body(), &signature.0].concat();
+        Self::from_parts(self.compact.clone(), bytes.into(), RequestKind::Single)
+    }
+
+    /// Parses and hashes a request. It copies only a bundle's payments. See also [`Self::has_valid_root`].
     pub fn decode(bytes: Bytes) -> Result<Self, DecodeError> {
-        let record = RequestRecord::parse_request(&bytes)?;
-        Ok(Self::from_parts(record.create_compact_request(record.compute_digest()?), bytes))
+        if bytes.first() == Some(&BUNDLE_VERSION) {
+            return Self::decode_bundle(bytes);
+        }
+        let (mut body, signature) = split_signature(&bytes)?;
+        let path = (body.first() == Some(&EXTRACTED_VERSION))
+            .then(|| <(u8, PaymentPath)>::deserialize(&mut body))
+            .transpose()?;
+        let record = RequestRecord::parse_body(body, signature, None)?;
+        let compact = record.create_compact_request(record.compute_digest()?);
+        let kind = match path {
+            Some((_, path)) => RequestKind::Extracted {
+                bundle_digest: path.compute_bundle_digest(&compact.digest)?.into(),
+                body_offset: (bytes.len() - SIGNATURE_BYTES - body.len()) as u32,
+            },
+            None => RequestKind::Single,
+        };
+        Ok(Self::from_parts(compact, bytes, kind))
+    }
+
+    /// Returns the bytes that the request digest covers.
+    pub(crate) fn get_body(&self) -> &[u8] {
+        let offset = match self.kind {
+            RequestKind::Single | RequestKind::Local => 0,
+            RequestKind::Bundle(ref bundle) => return bundle.payments[0].get_body(),
+            RequestKind::Extracted { body_offset, .. } => body_offset as usize,
+        };
+        &self.bytes[offset..self.bytes.len() - SIGNATURE_BYTES]
     }
 
     pub(crate) fn get_record(&self) -> RequestRecord<'_> {
         let has_reference = matches!(self.operation, Operation::ReferencedTransfer(_));
-        RequestRecord::parse_encoding(&self.bytes, has_reference.then_some(&self.operation))
+        let operation = has_reference.then_some(&self.operation);
+        RequestRecord::parse_body(self.get_body(), self.get_signature(), operation)
             .expect("a request's own encoding is valid")
     }
 
-    /// Returns false if the request has a root other than that of its remittance under `code`.
-    /// This encodes the remittance, so only admission checks it. Its batch reuses the shards.
+    pub(crate) fn get_signed_record(&self) -> SignedRecord<'_> {
+        let RequestKind::Bundle(bundle) = &self.kind else {
+            return SignedRecord::Single(self.get_record());
+        };
+        SignedRecord::Bundle(BundleRecord {
+            seed: bundle.seed,
+            content: BundleContent::Whole(bundle.root),
+            signature: self.get_signature(),
+            payments: bundle.payments.iter().map(Self::get_record).collect(),
+            digests: bundle.payments.iter().map(|payment| payment.digest).collect(),
+        })
+    }
+
+    /// Returns whether a lane may order the request: every root must be that of its remittances under
+    /// `code`. An extracted payment lacks the remittances under its bundle's root, so it never passes.
+    /// This encodes the remittances, so only admission checks it. The batch reuses the shards.
     pub fn has_valid_root(&self, code: ShardCode) -> bool {
-        let record = self.get_record();
-        record.get_code().is_none()
-            || record.create_tree(code).map(|tree| self.tree.store_tree(tree)).is_some()
+        let record = self.get_signed_record();
+        let has_own_root = |payment: &RequestRecord| {
+            payment.get_code().is_none() || payment.create_tree(code).is_some()
+        };
+        !matches!(self.kind, RequestKind::Extracted { .. })
+            && record.get_bundle().is_none_or(|bundle| bundle.payments.iter().all(has_own_root))
+            && (record.get_domain().1.is_none()
+                || record.create_tree(code).map(|tree| self.tree.store_tree(tree)).is_some())
+    }
+
+    /// Returns whether only padding explains the size of an operation. See [`Operation::is_oversized`].
+    pub fn has_oversized_operation(&self, member_count: usize) -> bool {
+        self.list_payments().iter().any(|payment| payment.operation.is_oversized(member_count))
+    }
+
+    /// Returns what the request counts against rate limits: the signatures that its payments have alone.
+    pub fn count_signatures(&self) -> usize {
+        self.list_payments().iter().map(|payment| payment.compact.count_signatures()).sum()
     }
 
     /// Frees the tree of [`Self::has_valid_root`], if another replica will encode the request.
@@ -215,17 +303,17 @@ impl Request {
 
     /// Returns what this request counts towards [`crate::MAX_BATCH_BYTES`] in a coded batch.
     pub fn get_max_record_length(&self) -> usize {
-        self.get_record().get_max_record_length()
+        self.get_signed_record().get_max_record_length()
     }
 
     /// Returns the length of this request in a shard form, before its fields are compressed.
     pub fn get_shard_record_length(&self) -> usize {
-        self.get_record().get_shard_record_length()
+        self.get_signed_record().get_shard_record_length()
     }
 
     /// Requires that `compact` was parsed from `bytes`.
-    pub(crate) fn from_parts(compact: CompactRequest, bytes: Bytes) -> Self {
-        Self { compact, bytes, tree: TreeCache::default() }
+    pub(crate) fn from_parts(compact: CompactRequest, bytes: Bytes, kind: RequestKind) -> Self {
+        Self { compact, bytes, kind, tree: TreeCache::default() }
     }
 
     /// Returns the encoding.
@@ -235,10 +323,7 @@ impl Request {
 
     /// Returns the opaque remittance information.
     pub fn get_remittance(&self) -> &[u8] {
-        match self.get_record().content {
-            Content::Whole { remittance, .. } => remittance,
-            Content::Shard(_) | Content::Proof { .. } => unreachable!("a request is whole"),
-        }
+        self.get_record().get_remittance().expect("a request is whole")
     }
 
     /// Returns the terminal's signature.
@@ -246,13 +331,31 @@ impl Request {
         Signature(*self.bytes.last_chunk().expect("a request ends with a signature"))
     }
 
+    /// Returns what the terminal has signed: `digest`, or that of the bundle.
+    pub fn get_signed_digest(&self) -> Digest {
+        match &self.kind {
+            RequestKind::Single | RequestKind::Local => self.digest,
+            RequestKind::Bundle(bundle) => bundle.digest,
+            RequestKind::Extracted { bundle_digest, .. } => **bundle_digest,
+        }
+    }
+
+    /// Returns the claim that the terminal has signed this request, or the bundle that has it.
+    pub fn create_signature_check(&self) -> SignatureCheck {
+        let (key, digest) = (self.id.terminal, self.get_signed_digest());
+        SignatureCheck { key, digest, signature: self.get_signature() }
+    }
+
     /// Appends every signature that makes this request valid, approvals and proofs of possession
     /// included, so that execution verifies none. Returns false if the request names another cluster.
     #[must_use]
     pub fn add_checks(&self, cluster_id: &Digest, checks: &mut Vec<SignatureCheck>) -> bool {
-        let names_cluster = self.bytes[CLUSTER_ID_RANGE] == cluster_id.0;
+        let names_cluster = self.get_body()[CLUSTER_ID_RANGE] == cluster_id.0;
         if names_cluster {
-            self.compact.add_signature_checks(self.get_signature(), cluster_id, checks);
+            checks.push(self.create_signature_check());
+            for payment in self.list_payments() {
+                payment.add_operation_checks(cluster_id, checks);
+            }
         }
         names_cluster
     }

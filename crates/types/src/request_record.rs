@@ -2,11 +2,14 @@
 
 use borsh::BorshDeserialize;
 
+use crate::bundle::{BUNDLE_VERSION, EXTRACTED_VERSION, PaymentPath, parse_bundle_body};
 use crate::coding::{
-    Branch, Salt, ShardRoot, ShardTree, compute_roots, compute_salt, decode_branches,
+    Branch, Salt, ShardRoot, ShardTree, compute_roots, compute_salt, decode_branches, encode_proof,
+    parse_proof, select_distinct_branches,
 };
 use crate::hash::HashQueue;
 use crate::reference::REMITTANCE_DOMAIN;
+use crate::request::RequestKind;
 use crate::request_size::{SIGNATURE_BYTES, check_size};
 use crate::{
     CompactRequest, DecodeError, Digest, Micros, Operation, PublicKey, Request, RequestId,
@@ -16,7 +19,7 @@ use crate::{
 /// Bounds the copies that parallel hashing makes, so that they stay in the cache.
 const HASH_GROUP_LENGTH: usize = 32;
 /// The most by which packing lengthens a plain record (2 bytes) and its batch's preamble (2 bytes).
-const MAX_PACKING_OVERHEAD_BYTES: usize = 4;
+pub(crate) const MAX_PACKING_OVERHEAD_BYTES: usize = 4;
 
 /// What a record has of its remittance.
 #[derive(Clone, Copy)]
@@ -32,6 +35,11 @@ pub(crate) enum Content<'a> {
         code: ShardCode,
         salt: Salt,
         branches: &'a [u8],
+    },
+    /// A version 3 payment beside a shard of its bundle.
+    Detached {
+        salt: Salt,
+        root: ShardRoot,
     },
 }
 
@@ -62,6 +70,13 @@ pub(crate) fn split_field<'a>(
         .ok_or_else(|| DecodeError(format!("{name} has {actual} bytes, expected {length}")))
 }
 
+/// Checks the size of a request, and returns what precedes its signature, and that.
+pub(crate) fn split_signature(encoding: &[u8]) -> Result<(&[u8], Signature), DecodeError> {
+    check_size(encoding.len())?;
+    let (body, mut signature) = encoding.split_at(encoding.len().saturating_sub(SIGNATURE_BYTES));
+    Ok((body, Signature::deserialize(&mut signature)?))
+}
+
 impl<'a> RequestRecord<'a> {
     /// Returns the record of an unsigned request, which has version 3 if there is a `code`.
     pub fn new(
@@ -80,19 +95,29 @@ impl<'a> RequestRecord<'a> {
         }
     }
 
-    /// Parses a request as its terminal sends it.
+    /// Parses the bytes of any [`Request`]. For a bundle it returns the first payment.
     pub fn parse_request(encoding: &'a [u8]) -> Result<Self, DecodeError> {
-        Self::parse_encoding(encoding, None)
+        let (mut body, signature) = split_signature(encoding)?;
+        match body {
+            [BUNDLE_VERSION, rest @ ..] => return Ok(parse_bundle_body(rest)?.2.swap_remove(0)),
+            [EXTRACTED_VERSION, ..] => drop(<(u8, PaymentPath)>::deserialize(&mut body)?),
+            _ => {}
+        }
+        Self::parse_body(body, signature, None)
+    }
+
+    /// Parses a single request as its terminal sends it.
+    pub fn parse_single_request(encoding: &'a [u8]) -> Result<Self, DecodeError> {
+        let (body, signature) = split_signature(encoding)?;
+        Self::parse_body(body, signature, None)
     }
 
     /// Skips the operation if it is known, because decoding a reference allocates and validates it.
-    pub fn parse_encoding(
-        encoding: &'a [u8],
+    pub fn parse_body(
+        mut rest: &'a [u8],
+        signature: Signature,
         known_operation: Option<&Operation>,
     ) -> Result<Self, DecodeError> {
-        check_size(encoding.len())?;
-        let (mut rest, mut signature) =
-            encoding.split_at(encoding.len().saturating_sub(SIGNATURE_BYTES));
         let (version, cluster_id): (u8, Digest) = BorshDeserialize::deserialize(&mut rest)?;
         let id = if version == 1 {
             // Stored batches may hold any creation time, so none of its bits is a flag here.
@@ -126,7 +151,7 @@ impl<'a> RequestRecord<'a> {
         Ok(Self {
             fields: RequestFields { cluster_id, id, operation, remittance_length },
             content: Content::Whole { remittance, root },
-            signature: Signature::deserialize(&mut signature)?,
+            signature,
         })
     }
 
@@ -135,7 +160,16 @@ impl<'a> RequestRecord<'a> {
         match self.content {
             Content::Whole { root, .. } => root.map(|root| root.code),
             Content::Shard(Branch { code, .. }) | Content::Proof { code, .. } => Some(code),
+            Content::Detached { root, .. } => Some(root.code),
         }
+    }
+
+    pub fn get_remittance(&self) -> Option<&'a [u8]> {
+        if let Content::Whole { remittance, .. } = self.content { Some(remittance) } else { None }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.get_remittance().is_some()
     }
 
     fn get_version(&self) -> u8 {
@@ -158,24 +192,21 @@ impl<'a> RequestRecord<'a> {
         size_of::<u32>() + self.get_request_length()
     }
 
-    /// Returns the plain length with the remittance replaced by `content_length(code, branch_length)` bytes.
-    fn get_coded_length(&self, content_length: impl Fn(ShardCode, usize) -> usize) -> usize {
+    /// Returns the plain length with a coded remittance replaced by `get_content_length` bytes.
+    fn get_coded_length(&self, get_content_length: fn(ShardCode, usize) -> usize) -> usize {
         let length = self.fields.remittance_length as usize;
-        let coded_length =
-            self.get_code().map(|code| content_length(code, code.get_branch_length(length)));
+        let coded_length = self.get_code().map(|code| get_content_length(code, length));
         self.get_plain_length() - length + coded_length.unwrap_or(length)
     }
 
     /// See [`Request::get_shard_record_length`].
     pub fn get_shard_record_length(&self) -> usize {
-        self.get_coded_length(|_, branch_length| branch_length)
+        self.get_coded_length(ShardCode::get_branch_length)
     }
 
     /// Returns an upper bound for the record in any form. A proof is the longest.
     pub fn get_max_record_length(&self) -> usize {
-        self.get_coded_length(|code, branch_length| {
-            code.get_data_shard_count() * (1 + branch_length)
-        }) + MAX_PACKING_OVERHEAD_BYTES
+        self.get_coded_length(ShardCode::get_proof_length) + MAX_PACKING_OVERHEAD_BYTES
     }
 
     /// Only version 1 can encode every creation time.
@@ -190,15 +221,26 @@ impl<'a> RequestRecord<'a> {
         Ok(())
     }
 
+    /// Appends the request of a whole record, without its signature.
+    pub fn append_body(&self, bytes: &mut Vec<u8>) {
+        let Content::Whole { remittance, root } = self.content else { return };
+        encode_into(bytes, &(self.get_version(), &self.fields));
+        bytes.extend_from_slice(remittance);
+        root.iter().for_each(|root| encode_into(bytes, root));
+    }
+
     /// Returns the request of a whole record, whose request digest is `digest`.
     pub fn create_request(&self, digest: Digest) -> Option<Request> {
-        let Content::Whole { remittance, root } = self.content else { return None };
-        let mut bytes = Vec::with_capacity(self.get_request_length());
-        encode_into(&mut bytes, &(self.get_version(), &self.fields));
-        bytes.extend_from_slice(remittance);
-        root.iter().for_each(|root| encode_into(&mut bytes, root));
-        bytes.extend_from_slice(&self.signature.0);
-        Some(Request::from_parts(self.create_compact_request(digest), bytes.into()))
+        self.is_whole().then(|| {
+            let mut bytes = Vec::with_capacity(self.get_request_length());
+            self.append_body(&mut bytes);
+            bytes.extend_from_slice(&self.signature.0);
+            Request::from_parts(
+                self.create_compact_request(digest),
+                bytes.into(),
+                RequestKind::Single,
+            )
+        })
     }
 
     pub fn create_compact_request(&self, digest: Digest) -> CompactRequest {
@@ -212,38 +254,52 @@ impl<'a> RequestRecord<'a> {
             .filter(|tree| tree.get_root() == root)
     }
 
+    /// Returns whether the terminal has signed `remittance`, given that it has signed `salt`.
+    pub fn has_remittance(&self, salt: &Salt, remittance: &[u8]) -> bool {
+        let digest = hash_remittance(remittance);
+        compute_salt(&self.fields.id, &digest) == *salt
+            && self.fields.operation.check_remittance_digest(digest).is_ok()
+    }
+
     /// Returns the remittance that `branches` yield, if it is the one that the terminal has signed.
-    pub fn decode_remittance(&self, branches: &[Branch]) -> Option<Vec<u8>> {
-        let remittance = decode_branches(branches, self.fields.remittance_length as usize);
-        let digest = hash_remittance(&remittance);
-        (compute_salt(&self.fields.id, &digest) == branches[0].salt
-            && self.fields.operation.check_remittance_digest(digest).is_ok())
-        .then_some(remittance)
+    fn decode_remittance(&self, branches: &[Branch]) -> Option<Vec<u8>> {
+        Some(decode_branches(branches, self.fields.remittance_length as usize))
+            .filter(|remittance| self.has_remittance(&branches[0].salt, remittance))
     }
 
     fn verify_proof(
         &self,
         code: ShardCode,
-        salt: &Salt,
-        branches: &[u8],
+        salt: Salt,
+        bytes: &[u8],
     ) -> Result<ShardRoot, DecodeError> {
-        let chunks = branches.chunks(branches.len() / code.get_data_shard_count());
-        let branches: Vec<_> = chunks
-            .map(|chunk| Branch { code, salt: *salt, index: chunk[0], bytes: &chunk[1..] })
-            .collect();
-        if !branches.is_sorted_by(|left, right| left.index < right.index)
-            || branches.iter().any(|branch| usize::from(branch.index) >= code.get_shard_count())
-        {
-            return Err(DecodeError("a proof's indexes must ascend below shard_count".into()));
-        }
-        let roots = compute_roots(&branches);
-        if roots.iter().any(|root| *root != roots[0]) {
-            return Err(DecodeError("the shards of a proof have different roots".into()));
-        }
+        let (root, branches) = parse_proof(code, salt, bytes)?;
         match self.decode_remittance(&branches) {
             Some(_) => Err(DecodeError("the shards of a proof yield the remittance".into())),
-            None => Ok(roots[0]),
+            None => Ok(root),
         }
+    }
+
+    /// Combines `records` of one request into a whole record or a proof, whose content is in
+    /// `buffer`. Returns `None` if they have too few distinct shards.
+    pub fn combine_records(records: &[&Self], buffer: &'a mut Vec<u8>) -> Option<Self> {
+        let mut signatures = records.iter().map(|record| record.signature);
+        let signature =
+            signatures.find(|&signature| signature != Signature::default()).unwrap_or_default();
+        let first = Self { signature, ..Self::clone(records.first()?) };
+        if let Some(complete) = records.iter().find(|record| record.get_branch().is_none()) {
+            return Some(Self { content: complete.content, ..first });
+        }
+        let branches =
+            select_distinct_branches(records.iter().filter_map(|record| record.get_branch()))?;
+        let content = if let Some(remittance) = first.decode_remittance(&branches) {
+            *buffer = remittance;
+            Content::Whole { remittance: buffer, root: compute_roots(&branches[..1]).pop() }
+        } else {
+            *buffer = encode_proof(&branches);
+            Content::Proof { code: branches[0].code, salt: branches[0].salt, branches: buffer }
+        };
+        Some(Self { content, ..first })
     }
 
     pub fn get_branch(&self) -> Option<Branch<'a>> {
@@ -292,8 +348,9 @@ pub(crate) fn compute_digests(records: &[RequestRecord]) -> Result<Vec<Digest>, 
                 }
                 Content::Shard(branch) => Some(branch.salt).zip(roots.next()),
                 Content::Proof { code, salt, branches } => {
-                    Some((salt, record.verify_proof(code, &salt, branches)?))
+                    Some((salt, record.verify_proof(code, salt, branches)?))
                 }
+                Content::Detached { salt, root } => Some((salt, root)),
             };
             let commitment = commitment.expect("each remittance and branch has been hashed");
             queue.add_message("coded-request", |bytes| encode_into(bytes, &(fields, commitment)));

@@ -49,6 +49,10 @@ fn select_records(forms: &[Arc<Batch>], index: u32) -> Vec<ShardRecord> {
     decode(&encode(&records)).expect("the records are valid")
 }
 
+fn decode_request(records: &[ShardRecord]) -> Option<Result<Request, InconsistencyProof>> {
+    decode_records(records, |_| true).pop()
+}
+
 #[test]
 fn version_3_is_signed_if_shards_save_bytes_and_the_root_fits() {
     let cluster = TestCluster::new(31);
@@ -128,7 +132,7 @@ fn every_choice_of_shards_proves_an_inconsistent_encoding() {
             for source in [subset, vec![share]] {
                 let proof = decode_request(&select_records(&source, 0)).unwrap().unwrap_err();
                 let proof: InconsistencyProof = decode(&encode(&proof)).unwrap();
-                assert_eq!(proof.digest, forms[0].requests[0].digest);
+                assert_eq!(proof.get_request_digests(), [forms[0].requests[0].digest]);
             }
             recovered_forms.push(recovered.get_form());
         }

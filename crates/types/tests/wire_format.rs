@@ -75,6 +75,20 @@ fn create_vectors() -> Vec<(&'static str, String)> {
             })
             .expect("the request is small")
     };
+    let remittance = Vec::from_iter(0..120);
+    let coded = Request::sign_for_committee(
+        &*terminal,
+        &cluster.committee,
+        created_at,
+        1,
+        transfer.clone(),
+        &remittance,
+    );
+    let payments = [sign_request(0), coded.expect("the request is small")];
+    let sign_digest = |digest: &Digest| Ok::<_, DecodeError>(terminal.sign_digest(digest));
+    let bundle =
+        Request::create_bundle(cluster.committee.get_shard_code(), [7; 16], &payments, sign_digest)
+            .expect("the payments have one terminal");
     vec![
         ("genesis", serde_json::to_string(&cluster.genesis).expect("a genesis is valid JSON")),
         ("cluster_id", cluster_id.to_string()),
@@ -87,6 +101,9 @@ fn create_vectors() -> Vec<(&'static str, String)> {
         ("coded_4", compute_coded_digest(4)),
         ("coded_7", compute_coded_digest(7)),
         ("coded_31", compute_coded_digest(31)),
+        ("bundle", hex::encode(bundle.get_bytes())),
+        ("bundle_digest", bundle.get_signed_digest().to_string()),
+        ("extracted", hex::encode(bundle.list_payments()[0].get_bytes())),
     ]
 }
 
@@ -119,7 +136,9 @@ fn stored_proofs_of_inconsistent_encodings_match_the_code() {
         let request = testing::sign_inconsistent_request(&*signer, committee, &request);
         let shard_proofs = [[0, 1], [0, 3]].map(|indexes| {
             let records = indexes.map(|index| forms[index].select_shards(&[0]));
-            decode_request(&Vec::from_iter(records.into_iter().flatten())).unwrap().unwrap_err()
+            decode_records(&Vec::from_iter(records.into_iter().flatten()), |_| true)
+                .remove(0)
+                .unwrap_err()
         });
         let entry = Entry {
             id: request.id,

@@ -9,7 +9,7 @@ use wulan_storage::history::{
 };
 use wulan_types::{
     BankId, Batch, BatchId, Block, BlockCertificate, Committee, Digest, Height, ReplicaId, Request,
-    Signable, SignatureCheck,
+    Signable,
 };
 
 use super::Peers;
@@ -174,8 +174,7 @@ impl BlockSources<'_> {
         let (height, scheme) = (self.height, &self.committee.scheme);
         // The digest of a request does not cover its signature.
         let has_valid_signature = |request: &Request| {
-            let (key, signature) = (request.id.terminal, request.get_signature());
-            scheme.verify_all(&[SignatureCheck { key, digest: request.digest, signature }])
+            !request.is_bundle() && scheme.verify_all(&[request.create_signature_check()])
         };
         self.peers.find_claim(height, |reader| {
             let mut requests = reader.read_single_requests(height)?;

@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use wulan_storage::history::{BlockRemittances, StoredBlock};
-use wulan_types::{BankId, Batch, Block, Digest, Request, decode_request};
+use wulan_types::{BankId, Batch, Block, Digest, Request};
 
 pub struct RemittanceCollector {
     missing_digests: HashSet<Digest>,
@@ -59,8 +59,12 @@ impl RemittanceCollector {
 
     pub fn add_remittances(&mut self, BlockRemittances { requests, proofs }: BlockRemittances) {
         self.add_requests(requests);
-        let proofs = proofs.into_iter().filter(|proof| self.missing_digests.remove(&proof.digest));
-        self.collected.proofs.extend(proofs);
+        for proof in proofs {
+            let digests = proof.get_request_digests().iter();
+            if digests.filter(|digest| self.missing_digests.remove(digest)).count() > 0 {
+                self.collected.proofs.push(proof);
+            }
+        }
     }
 
     /// Decodes the missing requests from `forms` of one batch, as far as these suffice.
@@ -73,16 +77,14 @@ impl RemittanceCollector {
         let Some(signed_form) = forms.iter().find_map(|form| form.add_signatures(forms)) else {
             return;
         };
-        let shards = std::iter::once(&signed_form)
-            .chain(forms)
-            .map(|form| form.select_shards(&indexes).into_iter());
-        let mut shards = Vec::from_iter(shards);
+        let shards =
+            std::iter::once(&signed_form).chain(forms).map(|form| form.select_shards(&indexes));
         let mut decoded = BlockRemittances::default();
-        for _ in indexes {
-            match decode_request(&Vec::from_iter(shards.iter_mut().filter_map(Iterator::next))) {
-                Some(Ok(request)) => decoded.requests.push(request),
-                Some(Err(proof)) => decoded.proofs.push(proof),
-                None => {}
+        for result in signed_form.create_selection(&indexes).decode_shards(&Vec::from_iter(shards))
+        {
+            match result {
+                Ok(request) => decoded.requests.push(request),
+                Err(proof) => decoded.proofs.push(proof),
             }
         }
         self.add_remittances(decoded);

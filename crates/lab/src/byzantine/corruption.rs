@@ -229,13 +229,13 @@ fn corrupt_batch(attacker: &mut Attacker, batch: &Batch) -> Arc<Batch> {
     let header = &batch.header.value;
     let mut parent = Tip { position: header.position.saturating_sub(1), digest: header.parent };
     let (mut timestamp, mut controls, mut requests) =
-        (header.timestamp, batch.controls.clone(), Vec::from_iter(batch.list_full_requests()));
+        (header.timestamp, batch.controls.clone(), Vec::from_iter(batch.list_signed_requests()));
     match attacker.rng.random_range(0..7) {
         0 => parent.position = corrupt_number(attacker, parent.position).min(u64::MAX - 1),
         1 => parent.digest = attacker.sample_digest(),
         2 => timestamp = corrupt_number(attacker, timestamp),
         3 => controls = vec![create_false_control(attacker, batch)],
-        4 => requests.extend(batch.list_full_requests().next()),
+        4 => requests.extend(batch.list_signed_requests().next()),
         _ => requests.push(attacker.create_request(0, false)),
     }
     if batch.is_coded() {

@@ -192,7 +192,7 @@ impl Equivocator {
                 }
             };
             if attacker.rng.random_bool(probability) {
-                let mut requests: Vec<_> = batch.list_full_requests().collect();
+                let mut requests: Vec<_> = batch.list_signed_requests().collect();
                 requests.reverse();
                 let fork = attacker.sign_similar_batch(
                     batch,

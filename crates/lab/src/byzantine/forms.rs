@@ -10,7 +10,8 @@ pub(super) fn forge_compact_form(attacker: &mut Attacker, batch: &Batch) -> Opti
     let header = &batch.header.value;
     let parent = Tip { position: header.position.saturating_sub(1), digest: header.parent };
     header.get_code()?;
-    let requests = batch.list_full_requests().chain([attacker.create_request(0, false)]).collect();
+    let requests =
+        batch.list_signed_requests().chain([attacker.create_request(0, false)]).collect();
     let (keyring, controls) = (&attacker.keyring, batch.controls.clone());
     let forged = Batch::sign_coded(keyring, parent, header.timestamp, controls, requests);
     let partial = forged.header.value.partial;

@@ -64,7 +64,10 @@ fn collect_party_copies(
     entry_replicas: &[ReplicaId],
 ) -> PartyCopies {
     let mut copies = PartyCopies::new();
-    for (request, &entry_replica) in requests.iter().zip(entry_replicas) {
+    let payments = requests.iter().zip(entry_replicas).flat_map(|(request, &entry_replica)| {
+        request.list_payments().iter().map(move |payment| (payment, entry_replica))
+    });
+    for (request, entry_replica) in payments {
         let Some((from, to, _)) = request.operation.get_transfer() else { continue };
         let parties = [from.bank.0].into_iter().chain((to.bank != from.bank).then_some(to.bank.0));
         for party in parties.filter(|&party| party != entry_replica && context.is_peer(party)) {
@@ -92,6 +95,7 @@ pub struct Producer {
     entry_replicas: VecDeque<ReplicaId>,
     queued_memory: usize,
     queued_bytes: usize,
+    queued_payment_count: usize,
     controls: VecDeque<Control>,
     pending_seals: VecDeque<Seal>,
     pushed_count: u64,
@@ -118,6 +122,7 @@ impl Producer {
             entry_replicas: VecDeque::new(),
             queued_memory: 0,
             queued_bytes: 0,
+            queued_payment_count: 0,
             controls: VecDeque::new(),
             pending_seals: VecDeque::new(),
             pushed_count: 0,
@@ -172,7 +177,7 @@ impl Producer {
     }
 
     pub fn get_queued_count(&self) -> usize {
-        self.requests.len() + self.exempt_requests.len()
+        self.queued_payment_count + self.exempt_requests.len()
     }
 
     pub fn get_queued_memory(&self) -> usize {
@@ -216,7 +221,7 @@ impl Producer {
     pub fn get_queue_space(&self, context: &Context, divisor: u64) -> isize {
         let limits = &context.limits;
         let max_delay = context.timing.batch_interval + MAX_QUEUE_DELAY / divisor;
-        let cost = limits.compute_payload_cost(self.queued_bytes, self.requests.len());
+        let cost = limits.compute_payload_cost(self.queued_bytes, self.queued_payment_count);
         limits.convert_to_bytes(max_delay * NANOS_PER_MICRO).max(1) as isize
             - limits.convert_to_bytes(cost) as isize
     }
@@ -240,6 +245,7 @@ impl Producer {
     pub fn push_request(&mut self, entry_replica: ReplicaId, request: Request) {
         self.entry_replicas.push_back(entry_replica);
         self.queued_memory += compute_request_memory(&request);
+        self.queued_payment_count += request.list_payments().len();
         self.queued_bytes += request.get_bytes().len();
         self.requests.push_back(request);
         self.pushed_count += 1;
@@ -394,6 +400,7 @@ impl Producer {
             } else if let Some(request) = self.requests.pop_front_if(|_| includes_queue) {
                 entry_replicas.extend(self.entry_replicas.pop_front());
                 self.queued_memory -= compute_request_memory(&request);
+                self.queued_payment_count -= request.list_payments().len();
                 self.queued_bytes -= request.get_bytes().len();
                 request
             } else {

@@ -26,6 +26,10 @@ fn limits_history(operation: &Operation) -> bool {
     }
 }
 
+fn can_seal(context: &Context, request: &Request) -> bool {
+    context.inputs.permits_bundles || !request.is_bundle()
+}
+
 impl Ingress {
     pub fn submit_request(
         &mut self,
@@ -33,7 +37,7 @@ impl Ingress {
         id: QueueId,
         request: Request,
     ) -> Result<(), Refusal> {
-        if !self.producer.is_producing() {
+        if !self.producer.is_producing() || !can_seal(context, &request) {
             return Err(Refusal::NotReady);
         }
         if context.lacks_space() || context.inputs.refused_banks.contains(&id.bank) {
@@ -71,7 +75,9 @@ impl Ingress {
         if !has_valid_size(&requests) {
             return;
         }
-        if self.router.admit_forward(context, &self.producer, own_lane, from, &requests) {
+        if requests.iter().all(|request| can_seal(context, request))
+            && self.router.admit_forward(context, &self.producer, own_lane, from, &requests)
+        {
             context.outputs.push(Output::VerifyForward { from, requests });
         } else {
             context.send_message(from, Message::Decline { sequence_number });

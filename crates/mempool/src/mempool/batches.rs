@@ -56,7 +56,11 @@ impl Mempool {
         self.context.set_time(now);
         let (from, id, tip) = (author.member, batch.id, batch.id.get_tip());
         let lane_index = usize::from(id.lane);
-        if !self.context.is_peer(from) || lane_index >= self.lanes.len() || batch.is_partial() {
+        if !self.context.is_peer(from)
+            || lane_index >= self.lanes.len()
+            || batch.is_partial()
+            || (batch.has_bundles() && !self.context.inputs.permits_bundles)
+        {
             return;
         }
         let lane = &mut self.lanes[lane_index];

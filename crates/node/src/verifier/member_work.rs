@@ -15,9 +15,7 @@ impl MemberWork {
     /// Returns the number of signatures, and at least 1.
     pub fn get_signature_count(&self) -> usize {
         match self {
-            Self::Batch(batch) => {
-                batch.requests.iter().map(|request| request.count_signatures()).sum::<usize>() + 1
-            }
+            Self::Batch(batch) => batch.count_signatures(),
             Self::Forward { requests, .. } => {
                 requests.iter().map(|request| request.count_signatures()).sum::<usize>().max(1)
             }
@@ -37,7 +35,7 @@ impl MemberWork {
         match self {
             Self::Batch(batch) => batch.add_checks(committee, checks),
             Self::Forward { requests, .. } => requests.iter().all(|request| {
-                !request.operation.is_oversized(committee.get_size())
+                !request.has_oversized_operation(committee.get_size())
                     && request.add_checks(&committee.cluster_id, checks)
                     && request.has_valid_root(committee.get_shard_code())
             }),

@@ -99,7 +99,8 @@ impl Verifier {
     /// Queues a terminal's message, or refuses it as busy or malformed.
     pub fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
         if let ClientMessage::Request(request) = &message
-            && request.operation.is_oversized(self.committee.read().get_size())
+            && (request.is_bundle()
+                || request.has_oversized_operation(self.committee.read().get_size()))
         {
             return session.send_refusal(request.digest, Refusal::Malformed);
         }

@@ -133,9 +133,12 @@ impl PartyRequests {
                 let copy = copies.next_if(|copy| copy.digest == compact.digest);
                 let submitted = self.submitted.take_request(&compact.digest);
                 let is_submitted = submitted.is_some();
-                if let Some(request) = submitted.or(copy).filter(|_| !batch.is_full()) {
-                    let is_signature_verified =
-                        is_submitted || batch.get_signature(index) == Some(request.get_signature());
+                if let Some(request) =
+                    submitted.or(copy).filter(|request| !batch.is_full() && !request.is_bundle())
+                {
+                    let is_signature_verified = is_submitted
+                        || batch.create_signature_check(index)
+                            == Some(request.create_signature_check());
                     taken.push(PartyRequest { request, is_signature_verified });
                 }
             }

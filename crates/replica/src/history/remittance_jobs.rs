@@ -40,7 +40,8 @@ impl RemittanceScan {
             let present = recent.party_requests.iter().map(|own| &own.request);
             let requests: Vec<_> = present
                 .filter(|request| {
-                    !forged.contains(&create_check(request)) && digests.remove(&request.digest)
+                    !forged.contains(&request.create_signature_check())
+                        && digests.remove(&request.digest)
                 })
                 .cloned()
                 .collect();
@@ -59,20 +60,12 @@ impl RemittanceScan {
     }
 }
 
-pub(crate) fn create_check(request: &Request) -> SignatureCheck {
-    SignatureCheck {
-        key: request.id.terminal,
-        digest: request.digest,
-        signature: request.get_signature(),
-    }
-}
-
 /// An audit would take a cached request with a wrong signature for a forgery.
 pub(crate) fn find_forged_signatures<'a>(
     committee: &Committee,
     requests: impl Iterator<Item = &'a Request>,
 ) -> HashSet<SignatureCheck> {
-    let checks = Vec::from_iter(requests.map(create_check));
+    let checks = Vec::from_iter(requests.map(Request::create_signature_check));
     let results = committee.scheme.verify_each(&checks);
     checks
         .into_iter()
@@ -96,7 +89,7 @@ pub(super) fn cache_payloads(
     }
     let forged = find_forged_signatures(committee, blocks.values().flatten());
     for (height, mut requests) in blocks {
-        requests.retain(|request| !forged.contains(&create_check(request)));
+        requests.retain(|request| !forged.contains(&request.create_signature_check()));
         store.cache_requests(height, &requests);
     }
 }

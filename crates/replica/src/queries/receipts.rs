@@ -151,17 +151,20 @@ impl ReceiptDraft {
         &mut self,
         requests: impl IntoIterator<Item = Result<Request, InconsistencyProof>>,
     ) {
-        self.remittances.extend(requests.into_iter().map(|request| {
+        for request in requests {
             // A faulty owner may also order a whole request with a wrong root.
-            let request = match request {
-                Ok(request) => request,
-                Err(proof) => return (proof.digest, Err(proof)),
-            };
-            match request.find_inconsistency() {
-                None => (request.digest, Ok(Remittance(request.get_remittance().to_vec()))),
-                Some(proof) => (proof.digest, Err(proof)),
+            match request.and_then(|request| request.find_inconsistency().map_or(Ok(request), Err))
+            {
+                Ok(request) => {
+                    let remittance = Remittance(request.get_remittance().to_vec());
+                    self.remittances.insert(request.digest, Ok(remittance));
+                }
+                // A payment may be in several bundles, and a valid remittance prevails.
+                Err(proof) => proof.get_request_digests().iter().for_each(|&digest| {
+                    self.remittances.entry(digest).or_insert_with(|| Err(proof.clone()));
+                }),
             }
-        }));
+        }
     }
 
     /// Returns the receipts that have their remittance, or else the first invalid one, or a refusal.
@@ -253,7 +256,7 @@ mod tests {
             panic!("{reply:?}");
         };
         assert_eq!(
-            [invalid.proof.digest, invalid.receipt.proof.entry.request_digest],
+            [invalid.proof.get_request_digests()[0], invalid.receipt.proof.entry.request_digest],
             [request.digest; 2]
         );
     }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use wulan_types::{
-    Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request, Signature,
-    decode_request,
+    Batch, Digest, Height, InconsistencyProof, Payload, ReplicaId, ReplicaSet, Request,
+    RequestSelection,
 };
 
 use crate::PayloadKey;
@@ -15,10 +15,8 @@ const SHARD_OVERHEAD_BYTES: usize = 240;
 /// A payload to fetch, with what verifies it.
 pub(crate) struct MissingPayload {
     pub(super) key: PayloadKey,
-    /// One for each of the key's request indexes.
-    request_digests: Vec<Digest>,
-    /// Likewise, from the own shard form. It is empty if that is missing.
-    signatures: Vec<Signature>,
+    /// Of the key's request indexes.
+    selection: RequestSelection,
     /// The members that should have the full form.
     pub(super) holders: ReplicaSet,
     byte_count: usize,
@@ -42,8 +40,7 @@ impl MissingPayload {
     pub fn for_batch(height: Height, batch: &Arc<Batch>) -> Self {
         Self {
             key: PayloadKey { height, batch: batch.id, request_indexes: Vec::new() },
-            request_digests: Vec::new(),
-            signatures: Vec::new(),
+            selection: RequestSelection::default(),
             holders: batch.get_holders(),
             byte_count: batch.get_full_length(),
             request_count: batch.requests.len(),
@@ -64,15 +61,17 @@ impl MissingPayload {
         mut is_missing: impl FnMut(&Digest) -> bool,
     ) -> Option<Self> {
         let mut missing = Self::for_batch(height, batch);
-        let digests = (0..).zip(batch.requests.iter().map(|request| request.digest));
-        (missing.key.request_indexes, missing.request_digests) =
-            digests.filter(|(_, digest)| is_missing(digest)).unzip();
-        missing.signatures = batch.select_signatures(&missing.key.request_indexes);
-        missing.request_count = missing.request_digests.len();
+        let requests = (0..).zip(batch.requests.iter());
+        missing.key.request_indexes = requests
+            .filter(|(_, request)| is_missing(&request.digest))
+            .map(|(index, _)| index)
+            .collect();
+        missing.selection = batch.create_selection(&missing.key.request_indexes);
+        missing.request_count = missing.key.request_indexes.len();
         missing.byte_count =
             missing.byte_count / batch.requests.len().max(1) * missing.request_count;
         missing.own_shard_form = (!batch.is_compact()).then(|| batch.clone());
-        Some(missing).filter(|missing| !missing.request_digests.is_empty())
+        Some(missing).filter(|missing| missing.request_count > 0)
     }
 
     /// Returns the bytes that a holder reads for the payload.
@@ -83,7 +82,7 @@ impl MissingPayload {
     /// Returns what asking `peer` costs of the background rate.
     pub(super) fn estimate_cost_bytes(&self, peer: ReplicaId) -> usize {
         // The owner sends single requests whole, but only the shards of a share.
-        let is_whole = self.holders.contains(peer) && !self.request_digests.is_empty();
+        let is_whole = self.holders.contains(peer) && !self.key.request_indexes.is_empty();
         let shard_count = self.required_shard_count.filter(|_| !is_whole);
         shard_count.map_or(self.byte_count, |count| {
             self.byte_count / count + SHARD_OVERHEAD_BYTES * self.request_count
@@ -107,23 +106,20 @@ impl MissingPayload {
     /// Returns whether `payload` is only `peer`'s shard, or `None` if it is invalid. Requiring the
     /// peer's own index makes the shards of distinct peers distinct.
     fn check_payload(&self, own_id: ReplicaId, peer: ReplicaId, payload: &Payload) -> Option<bool> {
-        match (payload, &self.request_digests[..]) {
+        match (payload, &self.key.request_indexes[..]) {
             (Payload::Batch(batch), []) if batch.id == self.key.batch && !batch.is_compact() => {
                 let is_shard = !batch.contains_share(own_id);
                 (!is_shard || batch.contains_share(peer)).then_some(is_shard)
             }
             (Payload::Batch(_), _) | (_, []) => None,
-            (Payload::Requests(requests), digests) => {
-                // The owner is asked first in every round, so its forgery must fail within this one.
-                let mut pairs = requests.iter().zip(&self.signatures);
-                (requests.iter().map(|request| &request.digest).eq(digests)
-                    && pairs.all(|(request, signature)| request.get_signature() == *signature))
-                .then_some(false)
+            // The owner is asked first in every round, so its forgery must fail within this one.
+            (Payload::Requests(requests), _) => {
+                self.selection.matches_requests(requests).then_some(false)
             }
-            (Payload::Shards(records), digests) => {
+            (Payload::Shards(records), _) => {
                 let mut indexes = records.iter().filter_map(|record| record.get_shard_index());
                 (self.is_coded()
-                    && records.iter().map(|record| &record.digest).eq(digests)
+                    && self.selection.matches_shards(records)
                     && indexes.all(|index| ReplicaId::from(index) == peer))
                 .then_some(true)
             }
@@ -152,13 +148,15 @@ impl MissingPayload {
         let own_shards =
             own_form.map(|form| Payload::Shards(form.select_shards(&self.key.request_indexes)));
         let parts = own_shards.chain(self.shards.drain(..)).collect();
-        Progress::Complete(FetchedPayload { height: self.key.height, parts })
+        let selection = self.selection.clone();
+        Progress::Complete(FetchedPayload { height: self.key.height, selection, parts })
     }
 }
 
 /// A payload that matches its digests.
 pub(crate) struct FetchedPayload {
     pub height: Height,
+    selection: RequestSelection,
     /// The payload itself, or enough members' shards of it. Only jobs decode them.
     parts: Vec<Payload>,
 }
@@ -178,17 +176,14 @@ impl FetchedPayload {
 
     /// Returns the single requests, with a proof for each one whose shards yield no remittance.
     pub fn decode_requests(&self) -> Vec<Result<Request, InconsistencyProof>> {
-        let Payload::Shards(first_records) = &self.parts[0] else {
+        let Payload::Shards(_) = &self.parts[0] else {
             return self.parts[0].get_single_requests().iter().cloned().map(Ok).collect();
         };
-        let decode_records = |index: usize| {
-            let records = self.parts.iter().filter_map(|part| match part {
-                Payload::Shards(records) => records.get(index).cloned(),
-                _ => None,
-            });
-            decode_request(&records.collect::<Vec<_>>())
-        };
-        (0..first_records.len()).filter_map(decode_records).collect()
+        let members = self.parts.iter().filter_map(|part| match part {
+            Payload::Shards(records) => Some(records),
+            _ => None,
+        });
+        self.selection.decode_shards(&Vec::from_iter(members))
     }
 }
 
@@ -208,8 +203,9 @@ mod tests {
             (cluster.create_keyring(1), cluster.create_signer("terminal", 0, 0));
         let forms = sign_inconsistent_batch(&keyring, Tip::default(), 0, &*signer, &request);
         let parts = forms.iter().map(|form| Payload::Shards(form.select_shards(&[0]))).collect();
-        let fetched = FetchedPayload { height: 1, parts };
+        let fetched =
+            FetchedPayload { height: 1, selection: forms[0].create_selection(&[0]), parts };
         let proof = fetched.decode_requests().remove(0).unwrap_err();
-        assert_eq!(proof.digest, forms[0].requests[0].digest);
+        assert_eq!(proof.get_request_digests(), [forms[0].requests[0].digest]);
     }
 }

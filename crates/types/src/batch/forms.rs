@@ -5,36 +5,74 @@ use std::sync::Arc;
 use super::layout::FormEncoder;
 use super::{
     Batch, BatchForm, SignatureColumn, SignatureTree, collect_signatures, find_request_domain,
-    hash_payload,
 };
-use crate::coding::{Branch, TreeCache};
+use crate::bundle::{BundleContent, BundleRecord};
+use crate::coding::{Branch, ShardTree, TreeCache};
 use crate::packed_request::RecordWriter;
 use crate::request_record::{Content, RequestRecord};
-use crate::shard_record::combine_records;
-use crate::{
-    COMPACT_TRANSFER_BYTES, Digest, ReplicaId, ReplicaSet, Request, ShardCode, ShardRecord,
-    Signature,
-};
+use crate::signed_record::SignedRecord;
+use crate::{COMPACT_TRANSFER_BYTES, ReplicaId, ReplicaSet, ShardCode, Signature, encode_into};
+
+fn append_bundle_content(bytes: &mut Vec<u8>, bundle: &BundleRecord, content: BundleContent) {
+    bytes.extend_from_slice(&bundle.seed);
+    content.append_encoding(bytes);
+}
+
+/// Appends the seed of `bundle` to each of `outputs`, with that member's shard if there is a `tree`.
+fn append_bundle_shards(
+    bundle: &BundleRecord,
+    tree: Option<&ShardTree>,
+    outputs: &mut [(u8, &mut Vec<u8>)],
+) {
+    let (code, mut branch) = (bundle.content.get_code(), Vec::new());
+    for &mut (index, ref mut bytes) in outputs {
+        branch.clear();
+        let content = tree.map_or(bundle.content, |tree| {
+            tree.append_branch(index, &mut branch);
+            BundleContent::Shard { code, index, branch: &branch }
+        });
+        append_bundle_content(bytes, bundle, content);
+    }
+}
 
 /// Appends `records` to the shard forms in `outputs`, and encodes each remittance once.
 fn append_shard_records(
     mut writer: RecordWriter,
     code: ShardCode,
-    records: &[RequestRecord],
+    records: &[SignedRecord],
     trees: &[TreeCache],
     outputs: &mut [(u8, &mut Vec<u8>)],
 ) {
-    let capacity = records.iter().map(RequestRecord::get_shard_record_length).sum();
+    let capacity = records.iter().map(SignedRecord::get_shard_record_length).sum();
     outputs.iter_mut().for_each(|(_, bytes)| bytes.reserve_exact(capacity));
+    let take_tree = |record_index: usize| {
+        let cached_tree = trees.get(record_index).and_then(TreeCache::take_tree);
+        cached_tree.or_else(|| records[record_index].create_tree(code))
+    };
+    let mut has_bundle_shard = vec![false; records.len()];
+    for (record_index, record) in records.iter().enumerate() {
+        if let SignedRecord::Bundle(bundle) = record {
+            let tree = take_tree(record_index);
+            append_bundle_shards(bundle, tree.as_ref(), outputs);
+            has_bundle_shard[record_index] = tree.is_some();
+        }
+    }
     let mut shared_bytes = Vec::new();
     for (record_index, record) in records.iter().enumerate() {
-        let cached_tree = trees.get(record_index).and_then(TreeCache::take_tree);
-        let tree = cached_tree.or_else(|| record.create_tree(code));
-        let content = tree.as_ref().map_or(record.content, |tree| {
-            Content::Shard(Branch { code, salt: tree.salt, index: 0, bytes: &[] })
-        });
         shared_bytes.clear();
-        writer.append_record(&mut shared_bytes, &RequestRecord { content, ..record.clone() });
+        let mut append_record = |record: &_| writer.append_record(&mut shared_bytes, record);
+        let tree = record.get_single().and_then(|_| take_tree(record_index));
+        match (record, &tree) {
+            (SignedRecord::Single(record), Some(tree)) => {
+                let content =
+                    Content::Shard(Branch { code, salt: tree.salt, index: 0, bytes: &[] });
+                append_record(&RequestRecord { content, ..record.clone() })
+            }
+            (SignedRecord::Bundle(bundle), _) if has_bundle_shard[record_index] => {
+                bundle.detach_payments().iter().for_each(append_record)
+            }
+            _ => record.list_payments().iter().for_each(append_record),
+        }
         for (index, bytes) in &mut *outputs {
             bytes.extend_from_slice(&shared_bytes);
             tree.iter().for_each(|tree| tree.append_branch(*index, bytes));
@@ -73,7 +111,7 @@ impl Batch {
             let needs_records =
                 self.is_full() && forms.iter().any(|&form| form != BatchForm::Compact);
             if needs_records {
-                return self.encode_forms(forms, &Vec::from_iter(self.list_records()));
+                return self.encode_forms(forms, &Vec::from_iter(self.list_signed_records()));
             }
             let create_form = |&form| {
                 if form == self.form {
@@ -107,10 +145,10 @@ impl Batch {
             self.start_form(BatchForm::Shard(index), &terminals, signatures)
         };
         let encoders = (0..code.get_shard_count() as u8).map(start_form).collect();
-        Some(self.append_records(encoders, &Vec::from_iter(self.list_records())))
+        Some(self.append_records(encoders, &Vec::from_iter(self.list_signed_records())))
     }
 
-    pub(crate) fn encode_forms(&self, forms: &[BatchForm], records: &[RequestRecord]) -> Vec<Self> {
+    pub(crate) fn encode_forms(&self, forms: &[BatchForm], records: &[SignedRecord]) -> Vec<Self> {
         let (terminals, signatures) = (self.encode_terminals(), collect_signatures(records));
         let start_form =
             |&form| self.start_form(form, &terminals, SignatureColumn::Whole(&signatures));
@@ -120,7 +158,7 @@ impl Batch {
     fn append_records(
         &self,
         mut encoders: Vec<FormEncoder>,
-        records: &[RequestRecord],
+        records: &[SignedRecord],
     ) -> Vec<Self> {
         let create_writer = || RecordWriter::for_columns(self.header.value.timestamp);
         let mut shard_outputs = Vec::new();
@@ -129,13 +167,18 @@ impl Batch {
             match *form {
                 BatchForm::Compact => {
                     bytes.reserve_exact(self.requests.len() * COMPACT_TRANSFER_BYTES);
+                    self.bundles.iter().for_each(|span| encode_into(bytes, &span.digest));
                     for request in self.requests.iter() {
                         writer.append_compact_request(bytes, request);
                     }
                 }
                 BatchForm::Full => {
                     bytes.reserve_exact(self.full_length);
-                    records.iter().for_each(|record| writer.append_record(bytes, record));
+                    for bundle in records.iter().filter_map(SignedRecord::get_bundle) {
+                        append_bundle_content(bytes, bundle, bundle.content);
+                    }
+                    let payments = records.iter().flat_map(SignedRecord::list_payments);
+                    payments.for_each(|payment| writer.append_record(bytes, payment));
                 }
                 BatchForm::Shard(index) => shard_outputs.push((index, bytes)),
             }
@@ -150,50 +193,26 @@ impl Batch {
             .collect()
     }
 
-    /// Returns the full form, if `find_request` has each request with the signature that the batch has.
-    pub fn assemble_full_form<'a>(
-        &self,
-        find_request: impl Fn(&Digest) -> Option<&'a Request>,
-    ) -> Option<Self> {
-        let records = self
-            .requests
-            .iter()
-            .map(|request| find_request(&request.digest).map(Request::get_record));
-        let records: Vec<_> = records.collect::<Option<_>>()?;
-        let (code, signatures) =
-            (self.header.value.get_signature_code(), collect_signatures(&records));
-        (hash_payload(code, &self.controls, &self.requests, &signatures)
-            == self.header.value.payload_digest)
-            .then(|| self.encode_forms(&[BatchForm::Full], &records))?
-            .pop()
-    }
-
-    /// Returns the records of the ascending `request_indexes` of a coded batch. The full form has
-    /// whole records, and the compact form none.
-    pub fn select_shards(&self, request_indexes: &[u32]) -> Vec<ShardRecord> {
-        let Some(code) = self.header.value.get_code() else { return Vec::new() };
-        let records = self.select_records(request_indexes);
-        records.map(|(record, digest)| ShardRecord::new(code, &record, digest)).collect()
-    }
-
     /// Decodes the batch of the first of `forms`. Returns the full form, or `member`'s shard form
     /// if only a proof exists of some request, or `None` if there are too few distinct shards.
     pub fn recover_share(forms: &[Arc<Self>], member: ReplicaId) -> Option<Self> {
         let first = forms.first().filter(|first| first.is_coded())?;
         let sources = forms.iter().filter(|form| form.id == first.id);
-        let mut sources: Vec<_> = sources.map(|form| form.list_records()).collect();
-        let mut buffers = vec![Vec::new(); first.requests.len()];
+        let mut sources: Vec<_> = sources.map(|form| form.list_signed_records()).collect();
+        let mut buffers = vec![Vec::new(); first.list_items().count()];
         let records = buffers.iter_mut().map(|buffer| {
             let records: Vec<_> = sources.iter_mut().filter_map(Iterator::next).collect();
-            combine_records(&records, buffer)
+            SignedRecord::combine_records(&records, buffer)
         });
         let mut records: Vec<_> = records.collect::<Option<_>>()?;
-        for (record, signature) in
-            records.iter_mut().zip(first.recover_signatures(forms)?.as_chunks().0)
-        {
-            record.signature = Signature(*signature);
+        let signatures = first.recover_signatures(forms)?;
+        let mut signatures = signatures.as_chunks().0.iter();
+        for record in &mut records {
+            if let SignedRecord::Single(record) = record {
+                record.signature = Signature(*signatures.next()?);
+            }
         }
-        let is_whole = records.iter().all(|record| matches!(record.content, Content::Whole { .. }));
+        let is_whole = records.iter().all(SignedRecord::is_whole);
         let form = if is_whole { BatchForm::Full } else { first.get_assigned_form(member) };
         first.header.value.has_form(form).then(|| first.encode_forms(&[form], &records))?.pop()
     }

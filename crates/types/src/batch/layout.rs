@@ -4,6 +4,8 @@
 //! columnar = signed header | 0x81 | form | controls | request count | terminal count | terminals
 //!            | 0 and the signatures, or the length of their branch and that | records
 //! indexed  = columnar, with 0x82 and each terminal's row in the ledger instead of its key
+//! bundled  = columnar or indexed, with 4 added to the marker, spans after the terminals, and before
+//!            the records each bundle's digest in the compact form, or else its seed and content
 //! packed   = signed header | 0x80 | form | controls | records
 //! plain    = signed header | form, if the header is partial | controls | requests
 //! ```
@@ -18,6 +20,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::spans::{BundleSpan, append_spans, count_single_requests, parse_spans};
 use super::{Batch, BatchForm, MAX_BATCH_BYTES, MAX_BATCH_CONTROLS};
 use crate::packed_request::{append_terminals, parse_terminals};
 use crate::request_record::split_field;
@@ -29,6 +32,8 @@ use crate::{
 const PACKED_MARKER: u8 = 0x80;
 const COLUMNAR_MARKER: u8 = 0x81;
 const INDEXED_MARKER: u8 = 0x82;
+/// Added to the last two if the batch has bundles.
+const BUNDLE_FLAG: u8 = 4;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub(super) enum Layout {
@@ -72,6 +77,7 @@ pub(super) struct Preamble {
     pub form: BatchForm,
     pub controls: Vec<Control>,
     pub sections: Sections,
+    pub bundles: Vec<BundleSpan>,
 }
 
 fn parse_controls(rest: &mut &[u8]) -> Result<Vec<Control>, DecodeError> {
@@ -89,9 +95,10 @@ pub(super) fn parse_preamble(bytes: &[u8]) -> Result<Preamble, DecodeError> {
     let mut rest = bytes;
     let header = Signed::<BatchHeader>::deserialize(&mut rest)?;
     // In a plain batch, that byte is a form or a control count.
+    let has_bundles = rest.first() == Some(&(COLUMNAR_MARKER | BUNDLE_FLAG));
     let layout = match rest.first() {
         Some(&PACKED_MARKER) => Layout::Packed,
-        Some(&COLUMNAR_MARKER) => Layout::Columnar,
+        Some(marker) if marker & !BUNDLE_FLAG == COLUMNAR_MARKER => Layout::Columnar,
         _ => Layout::Plain,
     };
     rest = &rest[usize::from(layout != Layout::Plain)..];
@@ -112,14 +119,21 @@ pub(super) fn parse_preamble(bytes: &[u8]) -> Result<Preamble, DecodeError> {
         bytes.len() - rest.len() - field.len()..bytes.len() - rest.len()
     };
     let mut sections = Sections { layout, ..Sections::default() };
-    let mut signatures = &[][..];
+    let (mut signatures, mut bundles) = (&[][..], Vec::new());
     if layout == Layout::Columnar {
         let (count, terminals) = parse_terminals(&mut rest)?;
         (sections.request_count, sections.terminals) = (Some(count), get_range(terminals, rest));
+        if has_bundles {
+            bundles = parse_spans(&mut rest, count)?;
+        }
         if form != BatchForm::Compact {
             let branch_length = parse_varint(&mut rest)?;
             sections.is_thin = branch_length > 0;
-            let length = if sections.is_thin { branch_length } else { count * SIGNATURE_BYTES };
+            let length = if sections.is_thin {
+                branch_length
+            } else {
+                count_single_requests(&bundles, count) * SIGNATURE_BYTES
+            };
             signatures = split_field(&mut rest, "signatures", length)?;
         }
     }
@@ -127,7 +141,7 @@ pub(super) fn parse_preamble(bytes: &[u8]) -> Result<Preamble, DecodeError> {
     if names_form && rest.is_empty() {
         return Err(DecodeError("a packed or partially replicated batch has no requests".into()));
     }
-    Ok(Preamble { header, form, controls, sections })
+    Ok(Preamble { header, form, controls, sections, bundles })
 }
 
 #[derive(Clone, Copy)]
@@ -136,8 +150,8 @@ pub(super) enum SignatureColumn<'a> {
     Branch(&'a [u8]),
 }
 
-/// The output of `append_terminals`, and the offset of its first key.
-pub(super) struct TerminalColumn(Vec<u8>, usize);
+/// The output of `append_terminals` and any spans, and the range of the keys in it.
+pub(super) struct TerminalColumn(Vec<u8>, Range<usize>);
 
 /// A columnar form, to whose `bytes` the caller appends the records.
 pub(super) struct FormEncoder {
@@ -155,7 +169,15 @@ impl Batch {
         let mut bytes = Vec::new();
         let offset =
             append_terminals(&mut bytes, self.requests.iter().map(|request| request.id.terminal));
-        TerminalColumn(bytes, offset)
+        let keys = offset..bytes.len();
+        if self.has_bundles() {
+            append_spans(&mut bytes, &self.bundles);
+        }
+        TerminalColumn(bytes, keys)
+    }
+
+    fn add_bundle_flag(&self, marker: u8) -> u8 {
+        if self.has_bundles() { marker | BUNDLE_FLAG } else { marker }
     }
 
     /// The compact form ignores `signatures`.
@@ -165,8 +187,9 @@ impl Batch {
         terminals: &TerminalColumn,
         signatures: SignatureColumn,
     ) -> FormEncoder {
-        let mut bytes = encode(&(&self.header, COLUMNAR_MARKER, form, &self.controls));
-        let terminals_range = bytes.len() + terminals.1..bytes.len() + terminals.0.len();
+        let marker = self.add_bundle_flag(COLUMNAR_MARKER);
+        let mut bytes = encode(&(&self.header, marker, form, &self.controls));
+        let terminals_range = bytes.len() + terminals.1.start..bytes.len() + terminals.1.end;
         let (column, is_thin) = match signatures {
             _ if form == BatchForm::Compact => (&[][..], false),
             SignatureColumn::Whole(signatures) => (signatures, false),
@@ -227,9 +250,15 @@ impl Batch {
         ((self.bytes.len() - terminals.len() + rows.len()) as u32).serialize(writer)?;
         let (header, middle) =
             (&self.bytes[..marker_offset], &self.bytes[marker_offset + 1..terminals.start]);
-        [header, &[INDEXED_MARKER], middle, rows, &self.bytes[terminals.end..]]
-            .into_iter()
-            .try_for_each(|part| writer.write_all(part))
+        [
+            header,
+            &[self.add_bundle_flag(INDEXED_MARKER)],
+            middle,
+            rows,
+            &self.bytes[terminals.end..],
+        ]
+        .into_iter()
+        .try_for_each(|part| writer.write_all(part))
     }
 
     /// Like [`Self::decode`], but also accepts the indexed layout.
@@ -237,9 +266,10 @@ impl Batch {
         let mut rest = &bytes[..];
         Signed::<BatchHeader>::deserialize(&mut rest)?;
         let marker_offset = bytes.len() - rest.len();
-        if rest.split_off_first() != Some(&INDEXED_MARKER) {
+        let is_indexed = |marker: &&u8| *marker & !BUNDLE_FLAG == INDEXED_MARKER;
+        let Some(marker) = rest.split_off_first().filter(is_indexed) else {
             return Self::decode(bytes);
-        }
+        };
         BatchForm::deserialize(&mut rest)?;
         parse_controls(&mut rest)?;
         let (_request_count, terminal_count): (u32, u16) =
@@ -250,7 +280,7 @@ impl Batch {
         let length = rows_offset + rows.len() * size_of::<PublicKey>() + rest.len();
         let mut expanded = Vec::with_capacity(length.min(MAX_BATCH_BYTES));
         expanded.extend_from_slice(&bytes[..rows_offset]);
-        expanded[marker_offset] = COLUMNAR_MARKER;
+        expanded[marker_offset] = COLUMNAR_MARKER | (marker & BUNDLE_FLAG);
         for row in rows {
             let key = keys.0(row).ok_or_else(|| DecodeError(format!("no key has row {row}")))?;
             expanded.extend_from_slice(&key.0);

@@ -12,7 +12,7 @@ use super::{Batch, BatchForm, SignatureColumn};
 use crate::coding::{Shards, decode_shards};
 use crate::merkle::compute_root_from_leaf;
 use crate::request_size::SIGNATURE_BYTES;
-use crate::{Digest, MerkleTree, ShardCode, Signature, hash_bytes, hash_each};
+use crate::{Digest, MerkleTree, ShardCode, hash_bytes, hash_each};
 
 const SHARD_DOMAIN: &str = "signature-shard";
 
@@ -45,7 +45,12 @@ impl SignatureTree {
 impl Batch {
     /// Returns whether this form has the terminals' signatures, and so can be verified.
     pub fn has_signatures(&self) -> bool {
-        self.signatures.len() == self.requests.len() * SIGNATURE_BYTES
+        !self.is_compact() && self.signatures.len() == self.get_signature_length()
+    }
+
+    /// Returns the length of the single requests' signatures.
+    fn get_signature_length(&self) -> usize {
+        self.count_single_requests() * SIGNATURE_BYTES
     }
 
     /// Returns the concatenated signatures, or nothing unless [`Self::has_signatures`].
@@ -53,28 +58,18 @@ impl Batch {
         &self.signatures
     }
 
-    /// Returns the terminal's signature of the request at `index`, if this form has it.
-    pub fn get_signature(&self, index: usize) -> Option<Signature> {
-        self.signatures.as_chunks().0.get(index).copied().map(Signature)
-    }
-
-    /// Returns the signatures at `indexes`, or none unless [`Self::has_signatures`].
-    pub fn select_signatures(&self, indexes: &[u32]) -> Vec<Signature> {
-        indexes.iter().filter_map(|&index| self.get_signature(index as usize)).collect()
-    }
-
     /// Returns the index and the branch of a thin form.
     fn get_signature_branch(&self) -> Option<(u8, &[u8])> {
         let BatchForm::Shard(index) = self.form else { return None };
-        (self.signatures.is_empty()).then(|| (index, &self.bytes[self.sections.signatures.clone()]))
+        self.sections.is_thin.then(|| (index, &self.bytes[self.sections.signatures.clone()]))
     }
 
     /// Returns the root to which the branch of a thin form leads.
-    pub(super) fn compute_signature_root(&self, request_count: usize) -> Option<Digest> {
+    pub(super) fn compute_signature_root(&self) -> Option<Digest> {
         let (code, (index, branch)) =
             self.header.value.get_signature_code().zip(self.get_signature_branch())?;
         let (shard, path) =
-            branch.split_at_checked(code.get_shard_length(request_count * SIGNATURE_BYTES))?;
+            branch.split_at_checked(code.get_shard_length(self.get_signature_length()))?;
         let (path, []) = path.as_chunks() else { return None };
         let path = Vec::from_iter(path.iter().copied().map(Digest));
         compute_root_from_leaf(
@@ -97,7 +92,7 @@ impl Batch {
         branches.sort_unstable_by_key(|&(index, _)| index);
         branches.dedup_by_key(|&mut (index, _)| index);
         let branches = branches.get(..code.get_data_shard_count())?;
-        let signatures = decode_shards(branches, self.requests.len() * SIGNATURE_BYTES);
+        let signatures = decode_shards(branches, self.get_signature_length());
         self.matches_signatures(&signatures).then(|| signatures.into())
     }
 
@@ -118,7 +113,7 @@ impl Batch {
 
     fn matches_signatures(&self, signatures: &[u8]) -> bool {
         let header = &self.header.value;
-        signatures.len() == self.requests.len() * SIGNATURE_BYTES
+        signatures.len() == self.get_signature_length()
             && header.get_signature_code().is_some_and(|code| {
                 SignatureTree::new(code, signatures).get_root() == header.payload_digest
             })

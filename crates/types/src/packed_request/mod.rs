@@ -194,7 +194,7 @@ impl RecordWriter {
         let mut flags = match record.content {
             Content::Whole { root: None, .. } => UNCODED_CONTENT,
             Content::Whole { .. } => WHOLE_CONTENT,
-            Content::Shard { .. } => SHARD_CONTENT,
+            Content::Shard { .. } | Content::Detached { .. } => SHARD_CONTENT,
             Content::Proof { .. } => PROOF_CONTENT,
         };
         if std::mem::replace(&mut self.cluster_id, *cluster_id) == *cluster_id {
@@ -214,19 +214,19 @@ impl RecordWriter {
         if !self.is_columnar {
             encode_into(bytes, &record.signature);
         }
-        match record.content {
+        let (salt, content) = match &record.content {
             Content::Whole { remittance, root } => {
                 root.iter().for_each(|root| encode_into(bytes, root));
-                bytes.extend_from_slice(remittance);
+                return bytes.extend_from_slice(remittance);
             }
             Content::Shard(Branch { salt, bytes: branches, .. })
-            | Content::Proof { salt, branches, .. } => {
-                if operation.get_remittance_digest().is_none() {
-                    bytes.extend_from_slice(&salt);
-                }
-                bytes.extend_from_slice(branches);
-            }
+            | Content::Proof { salt, branches, .. } => (salt, *branches),
+            Content::Detached { salt, root } => (salt, &root.node[..]),
+        };
+        if operation.get_remittance_digest().is_none() {
+            bytes.extend_from_slice(salt);
         }
+        bytes.extend_from_slice(content);
     }
 }
 
@@ -332,6 +332,23 @@ impl<'c> RecordReader<'c> {
         &mut self,
         rest: &mut &'a [u8],
     ) -> Result<RequestRecord<'a>, DecodeError> {
+        self.parse_request_record(rest, false)
+    }
+
+    /// Parses a payment of a bundle, which has no signature and no shard of its own.
+    pub fn parse_payment<'a>(
+        &mut self,
+        rest: &mut &'a [u8],
+    ) -> Result<RequestRecord<'a>, DecodeError> {
+        self.parse_request_record(rest, true)
+    }
+
+    #[inline(always)]
+    fn parse_request_record<'a>(
+        &mut self,
+        rest: &mut &'a [u8],
+        is_bundled: bool,
+    ) -> Result<RequestRecord<'a>, DecodeError> {
         let (flags, id, operation) = self.parse_prefix(rest)?;
         if flags & REPEATS_CLUSTER_ID == 0 {
             self.cluster_id = Digest::deserialize(rest)?;
@@ -340,11 +357,13 @@ impl<'c> RecordReader<'c> {
             self.remittance_length = parse_varint(rest)?;
         }
         let signature = match &mut self.columns {
+            _ if is_bundled => Signature::default(),
             Some((_, [])) => Signature::default(),
             Some((_, signatures)) => Signature::deserialize(signatures)?,
             None => Signature::deserialize(rest)?,
         };
-        let content = self.parse_content(rest, flags & CONTENT_MASK, &id, &operation)?;
+        let content =
+            self.parse_content(rest, flags & CONTENT_MASK, is_bundled, &id, &operation)?;
         let Self { cluster_id, remittance_length, .. } = *self;
         let fields = RequestFields { cluster_id, id, operation, remittance_length };
         let record = RequestRecord { fields, content, signature };
@@ -358,6 +377,7 @@ impl<'c> RecordReader<'c> {
         &self,
         rest: &mut &'a [u8],
         kind: u8,
+        is_bundled: bool,
         id: &RequestId,
         operation: &Operation,
     ) -> Result<Content<'a>, DecodeError> {
@@ -373,17 +393,20 @@ impl<'c> RecordReader<'c> {
             .filter(|&(code, index)| usize::from(index) < code.get_shard_count())
             .ok_or_else(|| DecodeError("a shard has no index below shard_count".into()))?;
         let salt = derive_salt(id, operation).map_or_else(|| Salt::deserialize(rest), Ok)?;
-        let branch_length = code.get_branch_length(length);
-        Ok(if kind == SHARD_CONTENT {
-            Content::Shard(Branch {
-                code,
-                salt,
-                index,
-                bytes: split_field(rest, "branch", branch_length)?,
-            })
-        } else {
-            let proof_length = code.get_data_shard_count() * (1 + branch_length);
-            Content::Proof { code, salt, branches: split_field(rest, "proof", proof_length)? }
-        })
+        match (kind, is_bundled) {
+            (SHARD_CONTENT, false) => {
+                let bytes = split_field(rest, "branch", code.get_branch_length(length))?;
+                Ok(Content::Shard(Branch { code, salt, index, bytes }))
+            }
+            (SHARD_CONTENT, true) => {
+                let node = BorshDeserialize::deserialize(rest)?;
+                Ok(Content::Detached { salt, root: ShardRoot { code, node } })
+            }
+            (_, false) => {
+                let branches = split_field(rest, "proof", code.get_proof_length(length))?;
+                Ok(Content::Proof { code, salt, branches })
+            }
+            (_, true) => Err(DecodeError("a bundled payment has a proof of its own".into())),
+        }
     }
 }

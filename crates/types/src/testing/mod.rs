@@ -2,6 +2,7 @@
 
 mod chain;
 mod encryption;
+mod inconsistency;
 mod references;
 mod scheme;
 
@@ -9,17 +10,16 @@ use std::sync::Arc;
 
 pub use self::chain::{TestChain, create_transfer_entry};
 pub use self::encryption::EncryptionModel;
+pub use self::inconsistency::*;
 pub use self::references::{ModelRequest, ReferenceModel};
 pub use self::scheme::{ModelHost, SchemeModel};
-use crate::coding::{Branch, ShardTree};
-use crate::request_record::{Content, RequestRecord};
 use crate::{
-    AccountRange, Addresses, Approval, BankId, BankRegistration, Batch, BatchForm, BlockHeader,
-    Committee, ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, EncryptionKeys,
-    Entry, Genesis, Hasher, Height, KeyReplacement, KeyRole, Keyring, Member, MerkleTree, Micros,
+    AccountRange, Addresses, Approval, BankId, BankRegistration, BlockHeader, Committee,
+    ConsortiumAction, ConsortiumProposal, ConsortiumRequest, Digest, EncryptionKeys, Entry,
+    Genesis, Hasher, Height, KeyReplacement, KeyRole, Keyring, Member, MerkleTree, Micros,
     NewAdminKey, NewBank, NewKey, NewNode, NewReplicaKeys, NodeId, NodeRegistration, Operation,
-    Parameters, ProtocolKind, PublicKey, ReadingKey, ReplicaId, Request, Signable, Signature,
-    SignatureCheck, SignatureScheme, Signer, Tip, hash_bytes, hash_value,
+    Parameters, ProtocolKind, PublicKey, ReadingKey, ReplicaId, Signable, Signature,
+    SignatureCheck, SignatureScheme, Signer, hash_bytes, hash_value,
 };
 
 /// A forgeable scheme that costs one hash. It still rejects a signature on another digest or by another key.
@@ -245,59 +245,4 @@ pub fn create_header(height: Height, entries: &[Entry]) -> BlockHeader {
         decision_digest: None,
         ends_epoch: false,
     }
-}
-
-fn create_inconsistent_tree(committee: &Committee, request: &Request) -> ShardTree {
-    ShardTree::new(committee.get_shard_code(), &request.id, request.get_remittance())
-        .corrupt_shard(0)
-}
-
-/// Signs `request` again as version 3, with a root over a corrupt shard 0. It needs a remittance.
-pub fn sign_inconsistent_request(
-    signer: &dyn Signer,
-    committee: &Committee,
-    request: &Request,
-) -> Request {
-    let root = Some(create_inconsistent_tree(committee, request).get_root());
-    let content = Content::Whole { remittance: request.get_remittance(), root };
-    let mut record = RequestRecord { content, ..request.get_record() };
-    let digest = record.compute_digest().expect("the remittance is unchanged");
-    record.signature = signer.sign_digest(&digest);
-    record.create_request(digest).expect("the record is whole")
-}
-
-/// Returns every member's shard form of a batch with the result of [`sign_inconsistent_request`].
-pub fn sign_inconsistent_batch(
-    keyring: &Keyring,
-    parent: Tip,
-    timestamp: Micros,
-    signer: &dyn Signer,
-    request: &Request,
-) -> Vec<Batch> {
-    let request = sign_inconsistent_request(signer, &keyring.committee, request);
-    let batch = Batch::sign_coded(keyring, parent, timestamp, Vec::new(), vec![request]);
-    create_inconsistent_forms(&keyring.committee, &batch)
-}
-
-/// Returns every member's shard form of the full, coded `batch`, as a faulty owner creates them: the
-/// results of [`sign_inconsistent_request`] have shards too.
-pub fn create_inconsistent_forms(committee: &Committee, batch: &Batch) -> Vec<Batch> {
-    let (code, requests) = (committee.get_shard_code(), Vec::from_iter(batch.list_full_requests()));
-    let create_tree = |request: &Request| {
-        (!request.has_valid_root(code)).then(|| create_inconsistent_tree(committee, request))
-    };
-    let trees: Vec<_> = requests.iter().map(create_tree).collect();
-    let create_form = |index| {
-        let (mut buffers, mut records) = (vec![Vec::new(); requests.len()], Vec::new());
-        for ((request, tree), bytes) in requests.iter().zip(&trees).zip(&mut buffers) {
-            let mut record = request.get_record();
-            if let Some(tree) = tree {
-                tree.append_branch(index, bytes);
-                record.content = Content::Shard(Branch { code, salt: tree.salt, index, bytes });
-            }
-            records.push(record);
-        }
-        batch.encode_forms(&[BatchForm::Shard(index)], &records)
-    };
-    (0..code.get_shard_count() as u8).flat_map(create_form).collect()
 }

@@ -3,9 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::{Result, bail};
-use wulan_types::{
-    Batch, Committee, CompactRequest, Height, Request, RequestId, Signature, SignatureCheck,
-};
+use wulan_types::{Batch, Committee, Height, Request, RequestId, SignatureCheck};
 
 /// The cost of a signature falls with the size of its batch.
 const GROUP_LENGTH: usize = 4_096;
@@ -21,29 +19,20 @@ pub struct SignatureQueue<'a, 'scope> {
 impl SignatureQueue<'_, '_> {
     /// Adds the signatures that `batches` store, and those of the single requests `added`.
     pub fn add_block(&mut self, height: Height, batches: &[Arc<Batch>], added: &[Request]) {
-        let get_key = |request: &Request| (request.digest, request.get_signature());
         let mut others: foldhash::HashMap<_, _> =
-            added.iter().map(|own| (get_key(own), own)).collect();
-        for batch in batches {
-            let indexes = Vec::from_iter(0..batch.requests.len() as u32);
-            for (request, signature) in batch.requests.iter().zip(batch.select_signatures(&indexes))
-            {
-                others.remove(&(request.digest, signature));
-                self.add_signature(height, request, signature);
-            }
+            added.iter().map(|request| (request.create_signature_check(), request.id)).collect();
+        for (request, check) in batches.iter().flat_map(|batch| batch.list_signature_checks()) {
+            others.remove(&check);
+            self.add_check(height, request.id, check);
         }
-        for ((_, signature), request) in others {
-            self.add_signature(height, request, signature);
+        for (check, id) in others {
+            self.add_check(height, id, check);
         }
     }
 
-    fn add_signature(&mut self, height: Height, request: &CompactRequest, signature: Signature) {
-        self.checks.push(SignatureCheck {
-            key: request.id.terminal,
-            digest: request.digest,
-            signature,
-        });
-        self.requests.push((height, request.id));
+    fn add_check(&mut self, height: Height, id: RequestId, check: SignatureCheck) {
+        self.checks.push(check);
+        self.requests.push((height, id));
         if self.checks.len() == GROUP_LENGTH {
             self.start_verification();
         }

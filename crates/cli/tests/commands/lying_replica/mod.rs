@@ -190,7 +190,7 @@ fn create_rare_answer(home: &Home, answer: &QueryAnswer) -> Option<QueryAnswer> 
                 &request.unwrap(),
             );
             let records = Vec::from_iter(forms.iter().flat_map(|form| form.select_shards(&[0])));
-            let proof = decode_request(&records).unwrap().unwrap_err();
+            let proof = decode_records(&records, |_| true).remove(0).unwrap_err();
             let receipt = Receipt { remittance: None, ..receipt };
             Some(QueryAnswer::InvalidRemittance(InvalidRemittance { receipt, proof }.into()))
         }

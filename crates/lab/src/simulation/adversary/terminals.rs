@@ -40,7 +40,7 @@ impl Terminals {
 
     pub fn observe_message(&mut self, message: &PeerMessage) {
         if let PeerMessage::Batch(batch) = message
-            && let Some(request) = batch.list_full_requests().next()
+            && let Some(request) = batch.list_signed_requests().next()
         {
             self.observed_requests.push_front(request);
             self.observed_requests.truncate(MAX_OBSERVED_COUNT);

@@ -9,10 +9,10 @@ use wulan_types::{
     ReplicaSet, Request, SECOND,
 };
 
+use super::fingerprint::{compute_fingerprint, list_fingerprints};
 use crate::config::{MIN_QUEUE_MEMORY, compute_request_memory, count_request_units};
 use crate::context::Context;
 use crate::rate::RateMeter;
-use crate::request_index::compute_fingerprint;
 
 /// The queueing delay of an overloaded bank. It bridges the time that new requests take to be verified.
 const OVERLOAD_QUEUEING_DELAY: Micros = 150 * MILLISECOND;
@@ -177,10 +177,8 @@ impl EntryQueue {
 
     pub fn record_execution(&mut self, batch: &Batch) {
         if !self.unexecuted.is_empty() {
-            batch
-                .requests
-                .iter()
-                .for_each(|request| _ = self.unexecuted.remove(&compute_fingerprint(request)));
+            list_fingerprints(batch)
+                .for_each(|fingerprint| _ = self.unexecuted.remove(&fingerprint));
         }
     }
 
@@ -296,7 +294,7 @@ impl EntryQueue {
                 if let Some(request) = self.remove_oldest(id)
                     && self.unexecuted.remove(&compute_fingerprint(&request))
                 {
-                    expired.push(request.digest);
+                    expired.extend(request.list_payments().iter().map(|payment| payment.digest));
                 }
             }
             let queue = &self.banks[index];

@@ -9,12 +9,12 @@ use std::collections::{BTreeMap, VecDeque};
 use foldhash::HashMap;
 use wulan_types::{Batch, MILLISECOND, Micros, ReplicaId, ReplicaSet, Request, Threshold};
 
+use super::fingerprint::{compute_fingerprint, list_fingerprints};
 use super::forward_target::ForwardTarget;
 use crate::acks::REFRESH_INTERVAL;
 use crate::config::compute_request_weight;
 use crate::context::Context;
 use crate::rate::compute_median;
-use crate::request_index::compute_fingerprint;
 use crate::{LaneStatus, Message};
 
 /// A forward is sent once it has this weight.
@@ -334,7 +334,7 @@ impl Forwarder {
         if self.unexecuted.is_empty() {
             return;
         }
-        for fingerprint in batch.requests.iter().map(compute_fingerprint) {
+        for fingerprint in list_fingerprints(batch) {
             let Some(Some(sequence_number)) = self.unexecuted.remove(&fingerprint) else {
                 continue;
             };

@@ -1,6 +1,7 @@
 //! Moves requests from the entry queue to the own lane or to another, as far as lanes have capacity.
 
 mod entry_queue;
+mod fingerprint;
 mod forward_target;
 mod forwarder;
 mod grants;

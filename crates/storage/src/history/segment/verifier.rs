@@ -270,8 +270,13 @@ impl SegmentVerifier {
         let BlockRemittances { requests, proofs } =
             self.reader.load_value(SegmentFile::Remittances, height)?;
         let digests = requests.iter().map(|request| &request.digest);
-        let digests = digests.chain(proofs.iter().map(|proof| &proof.digest));
-        require_match(has_requests(block, digests), "a remittance", height).map(|()| requests)
+        // The other payments of a bundle may have executed in other blocks.
+        let has_entry = |proof: &wulan_types::InconsistencyProof| {
+            let digests = foldhash::HashSet::from_iter(proof.get_request_digests());
+            block.entries.iter().any(|entry| digests.contains(&entry.request_digest))
+        };
+        let is_match = has_requests(block, digests) && proofs.iter().all(has_entry);
+        require_match(is_match, "a remittance", height).map(|()| requests)
     }
 
     fn verify_index(&mut self, depth: VerificationDepth) -> io::Result<()> {
