@@ -1,4 +1,4 @@
-"""A standard transaction repeats an instant one, whose record the ledger has dropped early."""
+"""A standard transaction repeats an instant one, whose record rules version 6 has dropped early."""
 
 import concurrent.futures
 import datetime
@@ -70,7 +70,8 @@ def drop_instant_records(network, batch_length=4):
 def network(tmp_path_factory):
     directory = tmp_path_factory.mktemp("cluster")
     limits = {"window_us": 7 * 86_400 * 10**6, "capacity": STANDARD_CAPACITY}
-    with run_hub_cluster(directory, INSTANT_LIFETIME_S, references=limits) as cluster:
+    parameters = {"references": limits, "rules_version": 6}
+    with run_hub_cluster(directory, INSTANT_LIFETIME_S, **parameters) as cluster:
         yield cluster
 
 

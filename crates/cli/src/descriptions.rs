@@ -177,7 +177,7 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
             let wulan_types::NewBank { bank, name, admin_key, .. } = &registration.value;
             format!(
                 "add {name:?} as bank {bank} without a replica, with admin key {admin_key} and up to {} references",
-                reference_limits.capacity
+                reference_limits.get_capacity()
             )
         }
         ConsortiumAction::CloseBank { bank } => {
@@ -205,12 +205,12 @@ pub fn describe_consortium_action(action: &ConsortiumAction) -> String {
         }
         ConsortiumAction::SetReferenceLimits { bank, limits } => format!(
             "let bank {bank} hold {} references, each for {} hours",
-            limits.capacity,
+            limits.get_capacity(),
             limits.window_us as f64 / 3.6e9
         ),
         ConsortiumAction::SetInstantReferenceLimits { bank, limits } => format!(
             "let bank {bank} hold {} references of instant payments, each for {} minutes",
-            limits.capacity,
+            limits.get_capacity(),
             limits.window_us as f64 / 6e7
         ),
         ConsortiumAction::SetApprover { bank, approver } => {

@@ -170,7 +170,7 @@ fn read_memory_megabytes(field: &str) -> Option<u64> {
     )
 }
 
-fn count_records(ledger: &Ledger) -> [u32; 2] {
+fn count_records(ledger: &Ledger) -> [u64; 2] {
     Lifetime::ALL.map(|lifetime| {
         BankId::list_first(BANK_COUNT.into())
             .map(|bank| ledger.get_reference_usage(bank, lifetime).held_count)

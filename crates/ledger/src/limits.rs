@@ -14,6 +14,6 @@ pub(crate) fn increment_count(count: &mut u32, limit: u32) -> Result<(), Rejecti
 
 /// Returns the most rows that a key may hold in a table of its bank: `percent` of those that the
 /// other keys leave.
-pub(crate) fn compute_share(key_count: u32, free_count: u32, percent: u8) -> u32 {
-    (u64::from(key_count.saturating_add(free_count)) * u64::from(percent)).div_ceil(100) as u32
+pub(crate) fn compute_share(key_count: u64, free_count: u64, percent: u8) -> u64 {
+    ((key_count + free_count) * u64::from(percent)).div_ceil(100)
 }

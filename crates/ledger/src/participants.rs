@@ -44,7 +44,7 @@ impl State {
     /// The proof of possession was verified with the request's signature.
     pub fn add_bank(&mut self, new: &NewBank, limits: ReferenceLimits) -> Result<(), Rejection> {
         let banks = &self.totals.participants.banks;
-        let is_valid = new.validate_fields().is_ok() && limits.validate_ranges().is_ok();
+        let is_valid = new.validate_fields().is_ok() && limits.validate_ranges(self.rules).is_ok();
         require_condition(
             is_valid && usize::from(new.bank) <= banks.len(),
             Rejection::InvalidArgument,

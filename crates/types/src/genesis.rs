@@ -382,6 +382,16 @@ impl Genesis {
             .map_or(limits, |own| ReferenceLimits { capacity: own.capacity, ..limits })
     }
 
+    /// Returns how long a record counts in a reference table of `bank`, under the initial settings.
+    pub fn get_occupancy(&self, bank: BankId, lifetime: Lifetime) -> crate::Occupancy {
+        let windows_us = Lifetime::ALL.map(|own| self.get_reference_limits(bank, own).window_us);
+        lifetime.compute_occupancy(windows_us, self.get_initial_rules().keeps_all_records)
+    }
+
+    fn get_initial_rules(&self) -> crate::Rules {
+        crate::Rules::from_version(self.parameters.get_initial_rules_version())
+    }
+
     fn validate_reference_limits(&self) -> Result<(), String> {
         let (bank_count, mut tables) = (self.members.len(), BTreeSet::new());
         for &BankCapacity { bank, lifetime, .. } in &self.parameters.reference_capacities {
@@ -398,7 +408,7 @@ impl Genesis {
             .flat_map(|bank| {
                 Lifetime::ALL.map(|lifetime| self.get_reference_limits(BankId(bank), lifetime))
             })
-            .try_for_each(|limits| limits.validate_ranges())
+            .try_for_each(|limits| limits.validate_ranges(self.get_initial_rules()))
     }
 
     fn validate_agents_and_acceptance(&self) -> Result<(), String> {

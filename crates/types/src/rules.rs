@@ -65,6 +65,8 @@ pub struct Rules {
     pub confirms_first_time: bool,
     /// Members tell each other which blocks their archives have, once some were pruned under a waiver.
     pub announces_archived_heights: bool,
+    /// No instant record is dropped early. It counts towards its table's capacity while it is retained.
+    pub keeps_all_records: bool,
     /// The directory keeps the time at which an identifier has left a bank.
     pub records_agent_changes: bool,
     /// Replaced encryption keys stay valid for minutes instead of an hour.
@@ -96,6 +98,7 @@ impl Rules {
             shares_generated_entries: has_version_6,
             confirms_first_time: has_version_6,
             announces_archived_heights: has_version_6,
+            keeps_all_records: version >= 7,
             records_agent_changes: version >= 7,
             shortens_key_grace_period: version >= 7,
             announces_available_batches: version >= 7,

@@ -159,7 +159,9 @@ pub fn check_action(cluster: &Cluster, action: &ConsortiumAction) -> Result<()> 
         ConsortiumAction::AddBank { registration, reference_limits } => {
             let new = &registration.value;
             new.validate_fields()
-                .and(reference_limits.validate_ranges())
+                .and(reference_limits.validate_ranges(wulan_types::Rules::from_version(
+                    wulan_types::LATEST_RULES_VERSION,
+                )))
                 .map_err(anyhow::Error::msg)?;
             check_bank_is_new(cluster, new.bank, &new.name)?
         }

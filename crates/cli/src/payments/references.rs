@@ -87,7 +87,7 @@ pub struct RateArguments {
     /// "Bank A=200". Repeat it for each bank [default: equal shares of 1,000,000,000 references]
     #[arg(long, value_name = "NAME=RATE", value_parser = parse_rate)]
     reference_rate: Vec<(String, u32)>,
-    /// The same for instant payments, averaged over 15 minutes [default: 120,000]
+    /// The same for instant payments, averaged over 8 days [default: 300,000,000 references]
     #[arg(long, value_name = "NAME=RATE", value_parser = parse_rate)]
     instant_rate: Vec<(String, u32)>,
 }
@@ -110,16 +110,18 @@ impl RateArguments {
                     .with_context(|| {
                         format!("a rate is given for {name:?}, but no member has that name")
                     })?;
-                let window_us = genesis.get_reference_limits(bank, lifetime).window_us;
-                let max_limits = ReferenceLimits { window_us, capacity: MAX_REFERENCE_CAPACITY };
-                let max_rate = max_limits
-                    .compute_sustainable_rate(lifetime, DEFAULT_REFERENCE_SHARE_PERCENT)
+                let occupancy = genesis.get_occupancy(bank, lifetime);
+                let max_rate = occupancy
+                    .compute_sustainable_rate(
+                        MAX_REFERENCE_CAPACITY,
+                        DEFAULT_REFERENCE_SHARE_PERCENT,
+                    )
                     .key_per_s;
                 ensure!(
                     u64::from(*rate) <= max_rate,
                     "the {lifetime} rate of {name:?} is {rate} a second, the limit is {max_rate}"
                 );
-                let capacity = lifetime.compute_capacity(window_us, *rate).try_into()?;
+                let capacity = ReferenceLimits::new(0, occupancy.compute_capacity(*rate)).capacity;
                 capacities.push(BankCapacity { bank, lifetime, capacity });
             }
         }
@@ -137,9 +139,9 @@ fn describe_rate(rate: SustainableRate) -> String {
 pub fn describe_initial_rates(genesis: &Genesis) -> (Value, String) {
     let rates = Vec::from_iter(BankId::list_first(genesis.members.len()).map(|bank| {
         Lifetime::ALL.map(|lifetime| {
-            genesis
-                .get_reference_limits(bank, lifetime)
-                .compute_sustainable_rate(lifetime, DEFAULT_REFERENCE_SHARE_PERCENT)
+            let capacity = genesis.get_reference_limits(bank, lifetime).get_capacity();
+            (genesis.get_occupancy(bank, lifetime))
+                .compute_sustainable_rate(capacity, DEFAULT_REFERENCE_SHARE_PERCENT)
         })
     }));
     let rows = rates.iter().enumerate().map(|(bank, &[standard, instant])| {

@@ -21,7 +21,16 @@ fn start_short_lifetimes(path: &Path) -> Testnet {
     Testnet::start_cluster(path)
 }
 
-fn wait_for_expiry(path: &Path, bank: usize, table: &str) {
+/// The record of an instant payment outlasts it.
+fn wait_for_instant_expiry(path: &Path, accepted_at: jiff::Timestamp) {
+    wait_until("the payment has expired", || {
+        let header = run_wulan(path, "balance 0-1", 0)["receipt"]["certificate"]["header"].clone();
+        let header: wulan_types::BlockHeader = serde_json::from_value(header).unwrap();
+        header.ledger_time > accepted_at.as_microsecond().unsigned_abs() + 5_000_000
+    });
+}
+
+fn wait_for_standard_expiry(path: &Path, bank: usize) {
     // A status can be older than the records.
     let receipt = &run_wulan(path, "balance 0-1", 0)["receipt"];
     let height = receipt["certificate"]["header"]["height"].as_u64().unwrap();
@@ -29,7 +38,7 @@ fn wait_for_expiry(path: &Path, bank: usize, table: &str) {
         run_wulan(path, "balance 0-1", 0);
         let status = run_wulan(path, "status --home bank-0", 0);
         status["certified_height"].as_u64().unwrap() >= height
-            && status["members"][bank][table]["held_count"] == 0
+            && status["members"][bank]["references"]["held_count"] == 0
     });
 }
 
@@ -85,7 +94,7 @@ fn an_expired_payment_gets_its_first_result_or_none() {
     };
     let balance = run_wulan(path, "balance 0-1", 0)["balance"].clone();
     assert_eq!(look_up_all(), proofs[..2]);
-    wait_for_expiry(path, 0, "instant_references");
+    wait_for_instant_expiry(path, accepted_at);
     assert_eq!((&pay_all()[..], &look_up_all()[..]), (&proofs[..], &proofs[..2]));
     for (reference, amount) in [("A", 7), ("C", 5)] {
         assert_eq!(pay(reference, amount, 5)["code"], "payment_expired");
@@ -125,7 +134,7 @@ fn nothing_is_called_rejected_once_its_history_is_pruned() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = start_short_lifetimes(path);
-    let (transfer, credit_return, result) = retry_setup(|number| {
+    let (accepted_at, transfer, credit_return, result) = retry_setup(|number| {
         let accepted_at = jiff::Timestamp::now() + jiff::SignedDuration::from_secs(3);
         let transfer =
             format!("{TRANSFER} --amount 9 --reference A{number} --accepted-at {accepted_at}");
@@ -134,12 +143,12 @@ fn nothing_is_called_rejected_once_its_history_is_pruned() {
         );
         run_within_lifetime(path, &format!("{transfer} --receipt {number}.json"), 0)?;
         let result = run_within_lifetime(path, &credit_return, 0)?;
-        Some((transfer, credit_return, result))
+        Some((accepted_at, transfer, credit_return, result))
     });
     let height = result["receipt"]["certificate"]["header"]["height"].as_u64();
     crate::history::prune_history(path, height.unwrap());
-    wait_for_expiry(path, 0, "instant_references");
-    wait_for_expiry(path, 1, "references");
+    wait_for_instant_expiry(path, accepted_at);
+    wait_for_standard_expiry(path, 1);
     assert_eq!(run_wulan(path, &transfer, 5)["code"], "payment_expired");
     assert_eq!(run_wulan(path, &credit_return, 5)["code"], "return_window_ended");
 }
@@ -162,7 +171,7 @@ fn a_late_return_is_rejected_only_if_the_history_shows_no_settlement() {
     let send_return = |reference, expected_code| {
         run_wulan(path, &format_return(reference, number), expected_code)
     };
-    wait_for_expiry(path, 1, "references");
+    wait_for_standard_expiry(path, 1);
     assert_eq!(get_proof(send_return("R1", 0)), proof);
     assert_eq!(send_return("R2", 3)["code"], "return_window_ended");
 }
@@ -227,7 +236,7 @@ fn the_genesis_sizes_each_table_for_its_rate() {
     }
     let command = "genesis --name test d/member.json c/member.json b/member.json a/member.json";
     expect_error(path, &format!("{command} --reference-rate e=1"), "no member has that name");
-    expect_error(path, &format!("{command} --reference-rate a=15000"), "the limit is 1120");
+    expect_error(path, &format!("{command} --reference-rate a=600000"), "the limit is 560");
     let options = "--reference-rate b=1000 --instant-rate c=20 --time-zone Europe/Berlin";
     let rates = &run_wulan(path, &format!("{command} {options}"), 0)["sustainable_rates"];
     assert_eq!(

@@ -24,6 +24,8 @@ pub enum ReferenceItem {
     },
     /// By bank. Only snapshots from rules version 6 on have it.
     RetentionHorizons(Vec<Micros>),
+    /// Only snapshots from rules version 7 on have it.
+    KeepsRecordsSince(Micros),
 }
 
 pub(crate) struct ReferenceSnapshot {
@@ -42,8 +44,8 @@ impl ReferenceSnapshot {
         let usages = (0..).zip(keys.iterate_rows()).flat_map(move |(key_row, (_, authority))| {
             Lifetime::ALL.into_iter().filter_map(move |lifetime| {
                 let usage = self.key_usages[lifetime as usize].get_element(key_row as usize);
-                let table = policy.get_table(TableId { bank: authority.bank, lifetime });
-                (usage.count_records(table.get_horizon(totals.ledger_time)) > 0)
+                let id = TableId { bank: authority.bank, lifetime };
+                (usage.count_records(policy.get_share_horizon(id, totals.ledger_time)) > 0)
                     .then_some(ReferenceItem::KeyUsage { lifetime, key_row, usage })
             })
         });
@@ -61,6 +63,7 @@ impl ReferenceSnapshot {
                     .filter(|horizons| !horizons.is_empty())
                     .map(ReferenceItem::RetentionHorizons),
             )
+            .chain(policy.keeps_records_since.map(ReferenceItem::KeepsRecordsSince))
     }
 }
 
@@ -86,6 +89,7 @@ impl State {
             }
             ReferenceItem::TimeZone(start, zone) => policy.insert_time_zone(start, zone),
             ReferenceItem::RetentionHorizons(horizons) => policy.retention_horizons = horizons,
+            ReferenceItem::KeepsRecordsSince(time) => policy.keeps_records_since = Some(time),
             ReferenceItem::KeyUsage { lifetime, key_row, usage } => {
                 let bank = (key_row < self.keys.get_row_count())
                     .then(|| self.keys.get_row(key_row).1.bank)

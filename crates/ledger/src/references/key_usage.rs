@@ -15,10 +15,10 @@ pub struct KeyUsage {
 }
 
 impl KeyUsage {
-    pub(crate) fn count_records(&self, horizon: Micros) -> u32 {
+    pub(crate) fn count_records(&self, horizon: Micros) -> u64 {
         (self.last_times.iter().zip(self.counts))
-            .filter_map(|(&last_time, count)| (last_time >= horizon).then_some(count))
-            .fold(0, u32::saturating_add)
+            .filter_map(|(&last_time, count)| (last_time >= horizon).then_some(u64::from(count)))
+            .sum()
     }
 
     /// Counts `count` records whose `last_time` is not below that of any earlier one.

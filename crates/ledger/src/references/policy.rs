@@ -115,6 +115,8 @@ pub(crate) struct ReferencePolicy {
     pub time_zones: Vec<(Date, TimeZone)>,
     /// By bank, the earliest last time of a retained instant record. It is empty until the rules retain them.
     pub retention_horizons: Vec<Micros>,
+    /// The ledger time before the first block whose rules keep all records.
+    pub keeps_records_since: Option<Micros>,
 }
 
 impl ReferencePolicy {
@@ -128,6 +130,7 @@ impl ReferencePolicy {
             banks: BankId::list_first(genesis.members.len()).map(create_policy).collect(),
             time_zones: vec![(Date::MIN, genesis.parameters.time_zone.clone().unwrap_or_default())],
             retention_horizons: Vec::new(),
+            keeps_records_since: None,
         }
     }
 

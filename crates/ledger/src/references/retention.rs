@@ -1,18 +1,20 @@
 //! Keeps expired instant records, so that a payment that returns with a later date, or as a standard
-//! one, still finds its verdict. Such a *retained* record counts towards no capacity.
+//! one, still finds its verdict. Such a *retained* record counts towards its table's capacity. Under rules
+//! version 6 it does not, and is dropped early instead.
 
 use std::ops::Range;
 use std::sync::Arc;
 
-use wulan_types::{BankId, ContentRule, DAY, Lifetime, Micros, PaymentDate, SECOND};
+use wulan_types::{
+    BankId, ContentRule, DAY, Lifetime, MAX_DAY_LENGTH, Micros, Occupancy, PaymentDate,
+    ReferenceLimits,
+};
 
 use super::claim::Claim;
 use super::record::{ReferenceRecord, Verdict};
 use super::{ReferencePolicy, TableId};
 use crate::state::State;
 
-/// The standard lifetime counts from the end of a payment's day, which a clock change can extend.
-const MAX_DAY_LENGTH: Micros = DAY + 2 * 3_600 * SECOND;
 /// The most records of one key in an instant table. A lookup reads them all, and each later
 /// acceptance time can add one.
 pub(super) const MAX_INSTANT_COPIES: usize = 128;
@@ -24,6 +26,40 @@ impl ReferencePolicy {
             .filter(|_| id.lifetime == Lifetime::Instant)
             .unwrap_or_else(|| self.get_table(id).get_horizon(ledger_time))
     }
+
+    /// Returns the earliest last time of a record that counts towards the capacity.
+    pub fn get_capacity_horizon(&self, id: TableId, ledger_time: Micros) -> Micros {
+        match self.keeps_records_since {
+            Some(_) => self.get_retention_horizon(id, ledger_time),
+            None => self.get_table(id).get_horizon(ledger_time),
+        }
+    }
+
+    /// The same for a key's share. Snapshots have omitted the counters that expired before the activation.
+    pub fn get_share_horizon(&self, id: TableId, ledger_time: Micros) -> Micros {
+        let activated_at = self.keeps_records_since.filter(|_| id.lifetime == Lifetime::Instant);
+        self.get_capacity_horizon(id, ledger_time).max(activated_at.unwrap_or(0))
+    }
+
+    pub fn get_capacity(&self, id: TableId) -> u64 {
+        let limits = self.get_table(id).limits;
+        self.keeps_records_since.map_or(limits.capacity.into(), |_| limits.get_capacity())
+    }
+
+    pub fn get_occupancy(&self, id: TableId) -> Occupancy {
+        let windows_us = self.get_bank(id.bank).lifetimes.map(|policy| policy.limits.window_us);
+        id.lifetime.compute_occupancy(windows_us, self.keeps_records_since.is_some())
+    }
+
+    /// Each instant table of a running ledger gets the room that its retained records had.
+    fn start_keeping_records(&mut self, ledger_time: Micros) {
+        self.keeps_records_since = Some(ledger_time);
+        for bank in self.banks.iter_mut().filter(|_| ledger_time > 0) {
+            let [standard, instant] = bank.lifetimes.each_mut().map(|policy| &mut policy.limits);
+            let capacity = u64::from(standard.capacity) + u64::from(instant.capacity);
+            *instant = ReferenceLimits::new(instant.window_us, capacity);
+        }
+    }
 }
 
 impl State {
@@ -31,22 +67,47 @@ impl State {
         self.totals.reference_policy.get_retention_horizon(id, self.totals.ledger_time)
     }
 
-    /// Drops the retained records that have outlived the standard lifetime, and the oldest beyond the
-    /// standard capacity. Retention starts with the records that were held at `parent_time`, because
+    /// Returns the earliest last time of an instant record that must still bind its reference.
+    fn get_full_retention_horizon(&self, bank: BankId) -> Micros {
+        self.get_horizon(TableId { bank, lifetime: Lifetime::Standard })
+            .saturating_sub(MAX_DAY_LENGTH)
+    }
+
+    pub(crate) fn has_all_records(&self, bank: BankId) -> bool {
+        let instant = TableId { bank, lifetime: Lifetime::Instant };
+        self.totals.reference_policy.keeps_records_since.is_some()
+            && self.get_retention_horizon(instant) <= self.get_full_retention_horizon(bank)
+    }
+
+    /// Drops the retained records that have outlived the standard lifetime, and under rules version 6
+    /// the oldest beyond the standard capacity. Retention starts with the records that were held at `parent_time`, because
     /// the presence of earlier ones depends on local history.
     pub fn advance_retention_horizons(&mut self, parent_time: Micros) {
         if !self.rules.retains_instant_records {
             return;
+        }
+        let policy = &mut self.totals.reference_policy;
+        if self.rules.keeps_all_records && policy.keeps_records_since.is_none() {
+            Arc::make_mut(policy).start_keeping_records(parent_time);
         }
         let policy = &self.totals.reference_policy;
         let compute_horizon = |bank| {
             let [standard, instant] = Lifetime::ALL.map(|lifetime| TableId { bank, lifetime });
             let (capacity, expiry_horizon) =
                 (policy.get_table(standard).limits.capacity, self.get_horizon(instant));
-            (self.get_horizon(standard).saturating_sub(MAX_DAY_LENGTH))
-                .max(self.references[instant].find_capacity_horizon(expiry_horizon, capacity))
+            let capacity_horizon = match policy.keeps_records_since {
+                Some(_) => 0,
+                None => self.references[instant].find_capacity_horizon(expiry_horizon, capacity),
+            };
+            // A bank that has just been added has had no record yet.
+            let is_new = policy.keeps_records_since.is_some()
+                && !policy.retention_horizons.is_empty()
+                && usize::from(bank) >= policy.retention_horizons.len();
+            let previous_horizon =
+                if is_new { 0 } else { policy.get_retention_horizon(instant, parent_time) };
+            (self.get_full_retention_horizon(bank).max(capacity_horizon))
                 .min(expiry_horizon)
-                .max(policy.get_retention_horizon(instant, parent_time))
+                .max(previous_horizon)
         };
         let horizons = Vec::from_iter(BankId::list_first(policy.banks.len()).map(compute_horizon));
         if horizons != policy.retention_horizons {
@@ -81,10 +142,10 @@ impl State {
         {
             return None;
         }
-        let [standard, instant] = Lifetime::ALL.map(|lifetime| TableId { bank, lifetime });
+        let instant = TableId { bank, lifetime: Lifetime::Instant };
         let (binding_time, end) =
             (self.compute_binding_time(claim), self.get_retention_horizon(instant));
-        let full_horizon = self.get_horizon(standard).saturating_sub(MAX_DAY_LENGTH);
+        let full_horizon = self.get_full_retention_horizon(bank);
         (binding_time.max(full_horizon) < end)
             .then(|| binding_time.max(full_horizon - full_horizon % DAY)..end)
     }

@@ -196,16 +196,17 @@ impl State {
     }
 
     /// Returns the most records that a key may hold, if it has `key_count` of the table's `held_count`.
-    pub(super) fn compute_key_limit(&self, id: TableId, key_count: u32, held_count: usize) -> u32 {
+    pub(super) fn compute_key_limit(&self, id: TableId, key_count: u64, held_count: usize) -> u64 {
         let policy = &self.totals.reference_policy;
-        let free_count = policy.get_table(id).limits.capacity.saturating_sub(held_count as u32);
+        let free_count = policy.get_capacity(id).saturating_sub(held_count as u64);
         compute_share(key_count, free_count, policy.get_bank(id.bank).share_percent)
     }
 
     fn require_capacity(&mut self, id: TableId, key_row: u32) -> Result<(), Rejection> {
-        let horizon = self.get_horizon(id);
+        let (policy, ledger_time) = (&self.totals.reference_policy, self.totals.ledger_time);
+        let horizon = policy.get_capacity_horizon(id, ledger_time);
         let usage = self.key_usages[id.lifetime as usize].get_element(key_row as usize);
-        let key_count = usage.count_records(horizon);
+        let key_count = usage.count_records(policy.get_share_horizon(id, ledger_time));
         let is_below_limit =
             |held_count| key_count < self.compute_key_limit(id, key_count, held_count);
         let has_capacity = self.references[id]
@@ -232,8 +233,9 @@ impl State {
         key_row: u32,
         mut record: ReferenceRecord,
     ) -> ReferenceRecord {
-        let (horizon, window_us) =
-            (self.get_horizon(id), self.totals.reference_policy.get_table(id).limits.window_us);
+        let policy = &self.totals.reference_policy;
+        let horizon = policy.get_share_horizon(id, self.totals.ledger_time);
+        let window_us = policy.get_occupancy(id).window_us;
         let (table, usages) =
             (&mut self.references[id], &mut self.key_usages[id.lifetime as usize]);
         record.last_time = record.last_time.max(self.totals.ledger_time).max(table.get_last_time());
@@ -251,7 +253,7 @@ impl State {
         id: TableId,
         limits: ReferenceLimits,
     ) -> Result<(), Rejection> {
-        require_condition(limits.validate_ranges().is_ok(), Rejection::InvalidArgument)?;
+        require_condition(limits.validate_ranges(self.rules).is_ok(), Rejection::InvalidArgument)?;
         let bank = Arc::make_mut(&mut self.totals.reference_policy).find_bank_mut(id.bank)?;
         let last_time = self.references[id].get_last_time();
         bank.lifetimes[id.lifetime as usize].replace_limits(

@@ -138,22 +138,29 @@ impl Ledger {
         totals.reference_policy.get_rules(bank, totals.ledger_time)
     }
 
+    /// Returns whether execution alone decides every payment of the existing `bank`: the rules keep all
+    /// records, and none that earlier rules have dropped could still bind one.
+    pub fn has_all_records(&self, bank: BankId) -> bool {
+        self.state.has_all_records(bank)
+    }
+
     /// Returns the limits and the occupancy of a table of the existing `bank`.
     pub fn get_reference_usage(&self, bank: BankId, lifetime: Lifetime) -> ReferenceUsage {
         let (state, id) = (&self.state, TableId { bank, lifetime });
         let (policy, table) = (&state.totals.reference_policy, &state.references[id]);
-        let (limits, horizon) = (policy.get_table(id).limits, state.get_horizon(id));
-        let held_count = table.estimate_held_count(horizon);
-        let key_count = table.highest_key_usage.count_records(horizon);
+        let (ledger_time, capacity) = (state.totals.ledger_time, policy.get_capacity(id));
+        let held_count = table.estimate_held_count(policy.get_capacity_horizon(id, ledger_time));
+        let key_count =
+            table.highest_key_usage.count_records(policy.get_share_horizon(id, ledger_time));
         ReferenceUsage {
-            window_us: limits.window_us,
-            capacity: limits.capacity,
-            held_count: held_count as u32,
+            window_us: policy.get_table(id).limits.window_us,
+            capacity,
+            held_count: held_count as u64,
             key_count,
             key_limit: state.compute_key_limit(id, key_count, held_count),
-            sustainable_rate: limits
-                .compute_sustainable_rate(lifetime, policy.get_bank(bank).share_percent),
-            retention_us: state.totals.ledger_time.saturating_sub(state.get_retention_horizon(id)),
+            sustainable_rate: (policy.get_occupancy(id))
+                .compute_sustainable_rate(capacity, policy.get_bank(bank).share_percent),
+            retention_us: ledger_time.saturating_sub(state.get_retention_horizon(id)),
         }
     }
 }

@@ -57,7 +57,7 @@ impl ReturnTable {
     pub(crate) fn has_capacity(&self, key_row: u32, share_percent: u8) -> bool {
         let free_count = MAX_RETURNED_CREDITS.saturating_sub(self.returned_amounts.len()) as u32;
         let key_count = self.get_key_count(key_row);
-        key_count < compute_share(key_count, free_count, share_percent)
+        u64::from(key_count) < compute_share(key_count.into(), free_count.into(), share_percent)
     }
 
     pub(crate) fn set_amount(&mut self, credit: CreditKey, amount: ReturnedAmount) {

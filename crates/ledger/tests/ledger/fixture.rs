@@ -199,7 +199,7 @@ impl Fixture {
         self.ledger = restore_ledger(&self.cluster.genesis, encode_ledger(&self.ledger)).unwrap();
     }
 
-    pub fn count_records(&self) -> [u32; 2] {
+    pub fn count_records(&self) -> [u64; 2] {
         Lifetime::ALL
             .map(|lifetime| self.ledger.get_reference_usage(BankId(0), lifetime).held_count)
     }

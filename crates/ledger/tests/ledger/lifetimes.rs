@@ -36,7 +36,8 @@ fn a_payment_is_a_repeat_until_it_expires() {
         fixture.restart_ledger();
         assert_eq!(fixture.run_at(expires_at, &payment), AlreadySettled { height: 2, index: 0 });
         assert_eq!(fixture.run_at(expires_at + 1, &payment), Rejected(PaymentExpired));
-        assert_eq!(fixture.count_records(), [0, 0]);
+        let is_instant = expires_at < 2 * DAY;
+        assert_eq!(fixture.count_records(), [0, is_instant.into()]);
     }
 }
 
@@ -62,7 +63,7 @@ fn one_lookup_covers_both_lifetimes() {
     let instant = create_instant("A", 9 * DAY - 1);
     assert_eq!(fixture.run_at(9 * DAY - 1, &instant), REPEAT);
     assert_eq!(fixture.run_at(9 * DAY - 1 + INSTANT_LIFETIME, &instant), REPEAT);
-    assert_eq!(fixture.count_records(), [0, 1]);
+    assert_eq!(fixture.count_records(), [0, 2]);
 }
 
 #[test]
@@ -91,7 +92,7 @@ fn new_acceptance_times_add_a_bounded_number_of_records() {
             fixture.run_at(time, &create_instant("A", time)),
             if time == DAY { Settled } else { REPEAT }
         );
-        assert!(fixture.count_records()[1] <= 34);
+        assert!(fixture.count_records()[1] <= 2 + (time - DAY) / (INSTANT_LIFETIME / 32));
     }
 }
 
@@ -163,19 +164,19 @@ fn the_rules_have_a_zone_in_the_west_only_from_its_first_day() {
 /// The capacities and the rates are scaled down alike.
 #[test]
 fn one_key_sustains_the_stated_rate_of_each_lifetime() {
-    let rate = ReferenceLimits::DEFAULT_INSTANT.compute_sustainable_rate(Lifetime::Instant, 50);
-    assert!(rate.key_per_s >= 150_000 * 40 / 100 && rate.bank_per_s >= 150_000, "{rate:?}");
-    for (lifetime, window_us, interval_s) in [
-        (Lifetime::Instant, INSTANT_LIFETIME, 1),
-        (Lifetime::Standard, 7 * DAY, 600),
-        (Lifetime::Standard, DAY, 100),
+    for (version, lifetime, window_us, interval_s) in [
+        (6, Lifetime::Instant, INSTANT_LIFETIME, 1),
+        (7, Lifetime::Instant, INSTANT_LIFETIME, 100),
+        (7, Lifetime::Standard, 7 * DAY, 600),
+        (7, Lifetime::Standard, DAY, 100),
     ] {
-        let mut fixture = Fixture::new();
-        let capacity = lifetime.compute_capacity(window_us, 1).div_ceil(interval_s) as u32;
-        let (bank, limits) = (BankId(0), ReferenceLimits { window_us, capacity });
+        let mut fixture = Fixture::with_rules_version(Some(version));
+        let occupancy = lifetime.compute_occupancy([window_us; 2], version == 7);
+        let capacity = occupancy.compute_capacity(1).div_ceil(interval_s);
+        let (bank, limits) = (BankId(0), ReferenceLimits::new(window_us, capacity));
         fixture.run_consortium_action(ConsortiumAction::SetReferenceLimits { bank, limits });
         fixture.run_consortium_action(ConsortiumAction::SetInstantReferenceLimits { bank, limits });
-        for time in (DAY..DAY + 8 * window_us).step_by((interval_s * SECOND) as usize) {
+        for time in (DAY..DAY + 8 * occupancy.window_us).step_by((interval_s * SECOND) as usize) {
             let payment = match lifetime {
                 Lifetime::Instant => create_instant(&time.to_string(), time + 10 * SECOND),
                 Lifetime::Standard => create_dated(1, &time.to_string(), (time / DAY) as i16),

@@ -553,8 +553,9 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
     let mut committed_entries = Vec::new();
     // The latest rules apply from the start, from the middle or never.
     let activation_height = [0, 0, 15, Height::MAX][(seed / 4 % 4) as usize];
+    let earlier_version = BASE_RULES_VERSION + (seed / 16 % 2) as RulesVersion;
     let get_rules = |height| match height < activation_height {
-        true => Rules::from_version(BASE_RULES_VERSION),
+        true => Rules::from_version(earlier_version),
         false => Rules::from_version(LATEST_RULES_VERSION),
     };
     let mut ledger = Ledger::from_genesis(genesis);

@@ -272,7 +272,7 @@ fn the_latest_copy_of_a_stored_rejection_is_prefetched_in_both_lifetimes() {
             .map(|entry| entry.outcome)
             .eq([Outcome::Rejected(Rejection::InvalidAmount); 2])
     );
-    assert_eq!(fixture.count_records(), [1, PAGE_LENGTH]);
+    assert_eq!(fixture.count_records(), [1, PAGE_LENGTH.into()]);
 }
 
 /// Instant payments live for 20 s, and the standard capacity retains two pages of them.
@@ -291,7 +291,7 @@ fn retained_records_do_not_depend_on_what_is_in_memory() {
     let (mut next_number, mut old_outcomes) = (0, Vec::new());
     for step in 0..60 {
         // Replicas have dropped different expired pages when the retention begins.
-        let version = if step < 20 { BASE_RULES_VERSION } else { LATEST_RULES_VERSION };
+        let version = if step < 20 { BASE_RULES_VERSION } else { 6 };
         fixture.ledger.set_rules(Rules::from_version(version));
         ledger.set_rules(Rules::from_version(version));
         fixture.time += random.random_range(1..14) * SECOND;

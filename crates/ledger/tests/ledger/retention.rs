@@ -28,13 +28,13 @@ fn a_uetr_settles_once_whatever_its_date_and_instrument() {
         (9 * DAY - 1, create_dated(1, UETR, 1)),
     ];
     for (time, repeat) in repeats {
-        for (version, expected) in [(5, Settled), (6, REPEAT)] {
+        for (version, expected) in [(5, Settled), (6, REPEAT), (7, REPEAT)] {
             let mut fixture = Fixture::with_rules_version(Some(version));
             assert_eq!(fixture.run_at(MORNING, &create_instant(UETR, MORNING)), Settled);
             fixture.time = time - 1;
             fixture.commit_requests(&[]);
             fixture.restart_ledger();
-            assert_eq!(fixture.count_records(), [0, 0]);
+            assert_eq!(fixture.count_records(), [0, u64::from(version == 7)]);
             assert_eq!(fixture.run_at(time, &repeat), expected, "version {version} at {time}");
         }
     }
@@ -167,12 +167,75 @@ fn a_standard_transaction_is_searched_for_in_all_times_that_would_bind_it() {
     }
 }
 
-/// What remains of B810.
+/// B810.
 #[test]
-#[should_panic(expected = "the payment has settled twice")]
 fn a_payment_settles_once_although_the_standard_capacity_is_exceeded() {
-    let outcome = create_overflowing_fixture().run_at(DAY + HOUR, &create_dated(1, "127", 1));
-    assert_ne!(outcome, Settled, "the payment has settled twice");
+    let (mut fixture, time) = (create_overflowing_fixture(), DAY + HOUR);
+    assert!(!fixture.ledger.has_all_records(BankId(0)));
+    fixture.ledger.set_rules(Rules::from_version(7));
+    for number in 0..200 {
+        let repeat = create_dated(1, &number.to_string(), 1);
+        assert_ne!(fixture.run_at(time + number, &repeat), Settled, "{number} has settled twice");
+    }
+    let usage = fixture.ledger.get_reference_usage(BankId(0), Lifetime::Instant);
+    assert_eq!((usage.held_count, usage.capacity), (200, 300_000_064));
+}
+
+#[test]
+fn all_records_are_known_once_those_dropped_before_the_activation_have_expired() {
+    let mut fixture = Fixture::new();
+    fixture.run_at(100 * DAY, &create_instant("A", 100 * DAY));
+    assert!(fixture.ledger.has_all_records(BankId(0)));
+    let mut fixture = create_overflowing_fixture();
+    fixture.time = DAY + HOUR;
+    fixture.commit_requests(&[]);
+    fixture.ledger.set_rules(Rules::from_version(7));
+    let complete_at = 9 * DAY + 2 * HOUR + 127 * SECOND + 1;
+    for time in [complete_at - 1, complete_at] {
+        fixture.time = time;
+        fixture.commit_requests(&[]);
+        fixture.restart_ledger();
+        assert_eq!(fixture.ledger.has_all_records(BankId(0)), time == complete_at);
+    }
+}
+
+#[test]
+fn a_full_table_refuses_new_payments_and_drops_nothing() {
+    let (mut fixture, bank) = (Fixture::new(), BankId(0));
+    let limits = ReferenceLimits::new(INSTANT_LIFETIME, 100);
+    fixture.run_consortium_action(ConsortiumAction::SetInstantReferenceLimits { bank, limits });
+    fixture.run_consortium_action(ConsortiumAction::SetReferenceShare { bank, percent: 100 });
+    let create_uetr = |number: u64| format!("{}{number:03}", &UETR[..33]);
+    for number in 0..150 {
+        let time = DAY + number * HOUR;
+        let expected = if number < 100 { Settled } else { Rejected(ReferenceTableFull) };
+        assert_eq!(fixture.run_at(time, &create_instant(&create_uetr(number), time)), expected);
+    }
+    fixture.restart_ledger();
+    for number in 0..100 {
+        let time = 9 * DAY + number;
+        let repeat = create_payment(1, &create_uetr(number), PaymentTerms::default());
+        let outcome = fixture.run_at(time, &repeat);
+        assert_eq!(outcome, AlreadySettled { height: 3 + number, index: 0 });
+    }
+    let expires_at = 9 * DAY + 2 * HOUR;
+    for (time, expected) in [(expires_at, Rejected(ReferenceTableFull)), (expires_at + 1, Settled)]
+    {
+        assert_eq!(fixture.run_at(time, &create_instant("new", time)), expected);
+    }
+}
+
+#[test]
+fn only_the_latest_rules_accept_a_capacity_for_the_full_rate() {
+    let limits = ReferenceLimits::new(7 * DAY, 1 << 37);
+    for (version, expected) in [(6, Rejected(InvalidArgument)), (7, Applied)] {
+        let mut fixture = Fixture::with_rules_version(Some(version));
+        let action = ConsortiumAction::SetReferenceLimits { bank: BankId(0), limits };
+        assert_eq!(fixture.run_consortium_action(action), expected);
+        fixture.restart_ledger();
+        let usage = fixture.ledger.get_reference_usage(BankId(0), Lifetime::Standard);
+        assert_eq!(usage.capacity == 1 << 37, version == 7);
+    }
 }
 
 #[test]

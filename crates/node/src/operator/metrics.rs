@@ -258,7 +258,7 @@ fn register_members(registry: &mut Registry, status: &NodeStatus) {
         member.clock_offset_us.map_or(f64::NAN, |offset| offset as f64 / SECOND as f64)
     });
     register_gauge("member_references", "Payment references that the bank holds", &|member| {
-        f64::from(member.references.held_count) + f64::from(member.instant_references.held_count)
+        (member.references.held_count + member.instant_references.held_count) as f64
     });
     register_gauge(
         "member_reference_ratio",

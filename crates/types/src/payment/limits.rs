@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{BankId, Micros, SECOND};
+use super::capacity::{self, decode_capacity, encode_capacity};
+use crate::{BankId, Micros, Rules, SECOND};
 
 /// One day.
 pub const DAY: Micros = 86_400 * SECOND;
@@ -12,7 +13,12 @@ pub const DEFAULT_REFERENCE_WINDOW: Micros = 7 * DAY;
 /// The longest lifetime.
 pub const MAX_REFERENCE_WINDOW: Micros = 400 * DAY;
 /// The largest capacity of one bank for one lifetime.
-pub const MAX_REFERENCE_CAPACITY: u32 = 2_000_000_000;
+pub const MAX_REFERENCE_CAPACITY: u64 = 1_000_000_000_000;
+/// The same before rules version 7.
+const MAX_EARLIER_CAPACITY: u64 = 2_000_000_000;
+/// An instant record lasts this much longer than the standard lifetime. That counts from the end of
+/// a payment's day, which a clock change can extend.
+pub const MAX_DAY_LENGTH: Micros = DAY + 2 * 3_600 * SECOND;
 /// The share that one key may hold of the capacity that the other keys of its bank leave free.
 pub const DEFAULT_REFERENCE_SHARE_PERCENT: u8 = 50;
 /// How far a payment's date may be ahead of ledger time, which lags the payer's clock.
@@ -52,21 +58,49 @@ pub enum Lifetime {
 impl Lifetime {
     pub const ALL: [Self; 2] = [Self::Standard, Self::Instant];
 
-    /// Returns the longest time for which a record counts towards its bank's capacity.
-    fn compute_retention(self, window_us: Micros) -> Micros {
-        let renewal_us = window_us / RENEWALS_PER_LIFETIME;
-        let excess_us = if self == Self::Standard { renewal_us.max(DAY) } else { renewal_us };
-        window_us + excess_us + MAX_DATE_LEAD
+    /// `windows_us` has a bank's lifetimes, by [`Lifetime`].
+    pub fn compute_occupancy(self, windows_us: [Micros; 2], keeps_all_records: bool) -> Occupancy {
+        let own_us = windows_us[self as usize];
+        let renewal_us = own_us / RENEWALS_PER_LIFETIME;
+        let (window_us, excess_us) = match self {
+            Self::Standard => (own_us, renewal_us.max(DAY)),
+            Self::Instant if keeps_all_records => {
+                (own_us.max(windows_us[Self::Standard as usize] + MAX_DAY_LENGTH), renewal_us)
+            }
+            Self::Instant => (own_us, renewal_us),
+        };
+        Occupancy { window_us, max_duration_us: window_us + excess_us + MAX_DATE_LEAD }
     }
+}
 
-    fn compute_key_retention(self, window_us: Micros) -> u128 {
-        (self.compute_retention(window_us) + window_us / KEY_BUCKETS_PER_LIFETIME).into()
+/// How long a record counts towards the capacity of its table.
+#[derive(Debug, Clone, Copy)]
+pub struct Occupancy {
+    /// From the last payment time that it covers.
+    pub window_us: Micros,
+    /// From its insertion.
+    max_duration_us: Micros,
+}
+
+impl Occupancy {
+    fn get_key_duration(self) -> u128 {
+        (self.max_duration_us + self.window_us / KEY_BUCKETS_PER_LIFETIME).into()
     }
 
     /// Returns the capacity with which one key with the default share sustains `rate` records a second.
-    pub fn compute_capacity(self, window_us: Micros, rate: u32) -> u64 {
+    pub fn compute_capacity(self, rate: u32) -> u64 {
         let divisor = u128::from(SECOND) * u128::from(DEFAULT_REFERENCE_SHARE_PERCENT);
-        (100 * u128::from(rate) * self.compute_key_retention(window_us)).div_ceil(divisor) as u64
+        (100 * u128::from(rate) * self.get_key_duration()).div_ceil(divisor) as u64
+    }
+
+    /// Returns the records a second that never fill a table of `capacity`.
+    pub fn compute_sustainable_rate(self, capacity: u64, share_percent: u8) -> SustainableRate {
+        let capacity = u128::from(capacity) * u128::from(SECOND);
+        SustainableRate {
+            bank_per_s: (capacity / u128::from(self.max_duration_us)) as u64,
+            key_per_s: (capacity * u128::from(share_percent) / 100 / self.get_key_duration())
+                as u64,
+        }
     }
 }
 
@@ -78,7 +112,8 @@ impl Lifetime {
 pub struct ReferenceLimits {
     /// The lifetime: how long after its date a payment is accepted.
     pub window_us: Micros,
-    /// The most records that the table holds at a time.
+    /// The code of [`Self::get_capacity`], which equals it up to 2^31.
+    #[serde(with = "capacity")]
     pub capacity: u32,
 }
 
@@ -86,6 +121,16 @@ impl ReferenceLimits {
     /// One key sustains 120,000 payments a second with it. It need not shrink with the number of banks,
     /// because the ledger's throughput bounds the records of all banks together.
     pub const DEFAULT_INSTANT: Self = Self { window_us: 900 * SECOND, capacity: 300_000_000 };
+
+    /// Rounds a `capacity` above 2^31 up to a multiple of 1,024.
+    pub fn new(window_us: Micros, capacity: u64) -> Self {
+        Self { window_us, capacity: encode_capacity(capacity) }
+    }
+
+    /// Returns the most records that the table holds at a time.
+    pub fn get_capacity(&self) -> u64 {
+        decode_capacity(self.capacity)
+    }
 
     /// Returns a window of 7 days and an equal share of `total_capacity`, which bounds the memory
     /// and the disk of a cluster of any size.
@@ -97,33 +142,21 @@ impl ReferenceLimits {
     }
 
     /// Checks the range of each value.
-    pub fn validate_ranges(&self) -> Result<(), String> {
-        let Self { window_us, capacity } = *self;
+    pub fn validate_ranges(&self, rules: Rules) -> Result<(), String> {
+        let (window_us, capacity) = (self.window_us, self.get_capacity());
+        let max_capacity =
+            if rules.keeps_all_records { MAX_REFERENCE_CAPACITY } else { MAX_EARLIER_CAPACITY };
         if !(SECOND..=MAX_REFERENCE_WINDOW).contains(&window_us) {
             return Err(format!(
                 "the reference window is {window_us} µs, expected 1 s to 400 days"
             ));
         }
-        if capacity > MAX_REFERENCE_CAPACITY {
+        if capacity > max_capacity {
             return Err(format!(
-                "the reference capacity is {capacity}, the limit is {MAX_REFERENCE_CAPACITY}"
+                "the reference capacity is {capacity}, the limit is {max_capacity}"
             ));
         }
         Ok(())
-    }
-
-    /// Returns the records a second that never fill the table.
-    pub fn compute_sustainable_rate(
-        &self,
-        lifetime: Lifetime,
-        share_percent: u8,
-    ) -> SustainableRate {
-        let capacity = u64::from(self.capacity) * SECOND;
-        let key_capacity = u128::from(capacity) * u128::from(share_percent) / 100;
-        SustainableRate {
-            bank_per_s: capacity / lifetime.compute_retention(self.window_us),
-            key_per_s: (key_capacity / lifetime.compute_key_retention(self.window_us)) as u64,
-        }
     }
 }
 
@@ -133,6 +166,8 @@ impl ReferenceLimits {
 pub struct BankCapacity {
     pub bank: BankId,
     pub lifetime: Lifetime,
+    /// Like [`ReferenceLimits::capacity`].
+    #[serde(with = "capacity")]
     pub capacity: u32,
 }
 
@@ -149,13 +184,13 @@ pub struct SustainableRate {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReferenceUsage {
     pub window_us: Micros,
-    pub capacity: u32,
-    /// It may include up to 63 expired references.
-    pub held_count: u32,
+    pub capacity: u64,
+    /// The records that count towards `capacity`. It may include up to 16,383 expired ones.
+    pub held_count: u64,
     /// The highest count of one key.
-    pub key_count: u32,
+    pub key_count: u64,
     /// The count at which that key's new references are rejected.
-    pub key_limit: u32,
+    pub key_limit: u64,
     #[serde(default)]
     pub sustainable_rate: SustainableRate,
     /// The age up to which records still bind their references. Expired instant records count.
@@ -166,8 +201,8 @@ pub struct ReferenceUsage {
 impl ReferenceUsage {
     /// Returns the higher of the bank's and the key's utilisation. Rejections begin at 1.
     pub fn compute_ratio(&self) -> f64 {
-        let divide = |count: u32, limit: u32| {
-            if count >= limit { 1.0 } else { f64::from(count) / f64::from(limit) }
+        let divide = |count: u64, limit: u64| {
+            if count >= limit { 1.0 } else { count as f64 / limit as f64 }
         };
         divide(self.held_count, self.capacity).max(divide(self.key_count, self.key_limit))
     }

@@ -1,6 +1,7 @@
 //! Referenced payments: what they sign, when two are the same, and how long the ledger accepts them.
 
 mod calendar;
+mod capacity;
 mod content;
 mod limits;
 mod status;

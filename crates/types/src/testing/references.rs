@@ -20,6 +20,7 @@ use crate::{
 };
 
 const MAX_LEAD: Micros = 10 * SECOND;
+const MAX_DAY_US: Micros = 26 * 3_600 * SECOND;
 static EMPTY_DIGEST: LazyLock<Digest> = LazyLock::new(|| crate::hash_remittance(b""));
 
 /// Two hashes of a reference or a list's name.
@@ -81,6 +82,10 @@ struct Table {
     retention_horizon: Option<Micros>,
     /// The expired copies that are retained, likewise in order.
     retained_queue: VecDeque<(Micros, Key)>,
+    /// The start of the time in which retained copies count towards the capacity and the shares.
+    counts_retained_since: Option<Micros>,
+    /// How long they are then retained.
+    retention_us: Micros,
     /// The count of all copies that have expired, retained or not.
     expired_count: usize,
     /// The count of each key's copies in both queues, if it exceeds one.
@@ -125,6 +130,7 @@ impl Table {
     fn limit_retention(&mut self, min_time: Micros, capacity: u32) {
         let retained_count = self.expired_count % 64 + (capacity as usize).next_multiple_of(64);
         let last_excess = self.retained_queue.iter().nth_back(retained_count);
+        let last_excess = last_excess.filter(|_| self.counts_retained_since.is_none());
         let horizon = last_excess.map_or(0, |copy| copy.0 + 1).max(min_time);
         self.retention_horizon = self.retention_horizon.max(Some(horizon.min(self.record_horizon)));
         self.drop_copies(self.retention_horizon.unwrap_or(0));
@@ -139,14 +145,16 @@ impl Table {
     }
 
     fn get_buckets(&mut self, signer: PublicKey) -> &mut Vec<(Micros, usize)> {
+        let horizon = (self.counts_retained_since.zip(self.retention_horizon))
+            .map_or(self.record_horizon, |(start, horizon)| start.max(horizon));
         let buckets = self.buckets.entry(signer).or_default();
-        buckets.retain(|&(last_time, _)| last_time >= self.record_horizon);
+        buckets.retain(|&(last_time, _)| last_time >= horizon);
         buckets
     }
 
     fn add_record(&mut self, signer: PublicKey, key: Key, record: Record, last_time: Micros) {
         let last_time = last_time.max(self.get_last_time().unwrap_or(0));
-        let bucket_end = last_time.saturating_add(self.limits.window_us / 3);
+        let bucket_end = last_time.saturating_add(self.limits.window_us.max(self.retention_us) / 3);
         let buckets = self.get_buckets(signer);
         match &mut buckets[..] {
             [.., (end, count)] if *end >= last_time => *count += 1,
@@ -278,6 +286,8 @@ impl ReferenceModel {
                 queue: VecDeque::new(),
                 retention_horizon: None,
                 retained_queue: VecDeque::new(),
+                counts_retained_since: None,
+                retention_us: 0,
                 expired_count: 0,
                 copy_counts: HashMap::new(),
                 synthetic_count: synthetic_count as usize,
@@ -297,15 +307,20 @@ impl ReferenceModel {
     }
 
     pub fn start_block(&mut self, ledger_time: Micros) {
-        self.time = ledger_time;
+        let parent_time = std::mem::replace(&mut self.time, ledger_time);
         for [standard, instant] in &mut self.tables {
+            if self.rules.keeps_all_records && instant.counts_retained_since.is_none() {
+                instant.counts_retained_since = Some(parent_time);
+                instant.retention_us = standard.limits.window_us + MAX_DAY_US;
+                instant.limits.capacity += standard.limits.capacity * u32::from(parent_time > 0);
+            }
             if self.rules.retains_instant_records {
                 instant.retention_horizon.get_or_insert(instant.record_horizon);
             }
             standard.advance_time(ledger_time);
             instant.advance_time(ledger_time);
             if self.rules.retains_instant_records {
-                let min_time = standard.record_horizon.saturating_sub(26 * 3_600 * SECOND);
+                let min_time = standard.record_horizon.saturating_sub(MAX_DAY_US);
                 instant.limit_retention(min_time, standard.limits.capacity);
             }
         }
@@ -315,7 +330,11 @@ impl ReferenceModel {
     pub fn apply_action(&mut self, action: &ConsortiumAction) {
         match *action {
             ConsortiumAction::SetReferenceLimits { bank, limits } => {
-                self.tables[usize::from(bank)][0].set_limits(limits, self.time)
+                let [standard, instant] = &mut self.tables[usize::from(bank)];
+                standard.set_limits(limits, self.time);
+                if instant.counts_retained_since.is_some() {
+                    instant.retention_us = limits.window_us + MAX_DAY_US;
+                }
             }
             ConsortiumAction::SetInstantReferenceLimits { bank, limits } => {
                 self.tables[usize::from(bank)][1].set_limits(limits, self.time)
@@ -417,8 +436,10 @@ impl ReferenceModel {
     fn is_full(&mut self, request: &ModelRequest) -> bool {
         let table = self.get_table(request);
         let key_count = table.get_buckets(request.signer).iter().map(|bucket| bucket.1).sum();
-        let held_count = table.synthetic_count + table.queue.len();
-        let free_count = (table.limits.capacity as usize).saturating_sub(held_count);
+        let held_count = table.synthetic_count
+            + table.queue.len()
+            + table.counts_retained_since.map_or(0, |_| table.retained_queue.len());
+        let free_count = (table.limits.get_capacity() as usize).saturating_sub(held_count);
         self.has_reached_share(request.access.bank, key_count, free_count)
     }
 

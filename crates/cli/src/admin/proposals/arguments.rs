@@ -95,8 +95,8 @@ pub enum ProposeCommand {
         instant: bool,
         /// The most references at a time; each takes about 6 bytes of every replica's memory, and 61 of its disk
         #[arg(long, value_name = "COUNT", required_unless_present = "rate")]
-        capacity: Option<u32>,
-        /// Derive the capacity from the payments a second that one key must sustain
+        capacity: Option<u64>,
+        /// Derive the capacity from the payments a second that one key must sustain; an instant one assumes the standard lifetime of 7 days
         #[arg(long, conflicts_with = "capacity")]
         rate: Option<u32>,
         /// The lifetime: how long after its date a payment is accepted
@@ -214,7 +214,7 @@ pub enum ProposeCommand {
         path: PathBuf,
         /// The most payment references that it holds at a time
         #[arg(long, value_name = "COUNT", default_value_t = 1_000_000)]
-        reference_capacity: u32,
+        reference_capacity: u64,
         #[command(flatten)]
         proposal: ProposalArguments,
     },

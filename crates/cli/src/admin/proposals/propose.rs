@@ -3,8 +3,8 @@
 use anyhow::{Result, ensure};
 use wulan_node::get_unix_time;
 use wulan_types::{
-    BankId, ConsortiumAction, ConsortiumProposal, Lifetime, Micros, ProtocolRules, ReferenceLimits,
-    SECOND, Threshold,
+    BankId, ConsortiumAction, ConsortiumProposal, DEFAULT_REFERENCE_WINDOW, LATEST_RULES_VERSION,
+    Lifetime, Micros, ProtocolRules, ReferenceLimits, Rules, SECOND, Threshold,
 };
 
 use super::arguments::{FundsArguments, ProposeCommand, SuspensionArguments};
@@ -43,10 +43,14 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
                 [window_hours, window_minutes].map(|count| count.map_or(0, Micros::from));
             let window_us = hours * HOUR + minutes * HOUR / 60;
             let lifetime = if instant { Lifetime::Instant } else { Lifetime::Standard };
-            let derived_capacity = lifetime.compute_capacity(window_us, rate.unwrap_or(0));
-            let capacity = capacity.unwrap_or(derived_capacity.try_into().unwrap_or(u32::MAX));
-            let limits = ReferenceLimits { window_us, capacity };
-            limits.validate_ranges().map_err(anyhow::Error::msg)?;
+            let mut windows_us = [DEFAULT_REFERENCE_WINDOW; 2];
+            windows_us[lifetime as usize] = window_us;
+            let derived_capacity =
+                lifetime.compute_occupancy(windows_us, true).compute_capacity(rate.unwrap_or(0));
+            let limits = ReferenceLimits::new(window_us, capacity.unwrap_or(derived_capacity));
+            limits
+                .validate_ranges(Rules::from_version(LATEST_RULES_VERSION))
+                .map_err(anyhow::Error::msg)?;
             let action = match lifetime {
                 Lifetime::Standard => ConsortiumAction::SetReferenceLimits { bank, limits },
                 Lifetime::Instant => ConsortiumAction::SetInstantReferenceLimits { bank, limits },
@@ -110,7 +114,7 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
                 .genesis
                 .read_genesis()?
                 .get_reference_limits(BankId(0), Lifetime::Standard);
-            let reference_limits = ReferenceLimits { capacity: reference_capacity, ..first_limits };
+            let reference_limits = ReferenceLimits::new(first_limits.window_us, reference_capacity);
             (
                 ConsortiumAction::AddBank {
                     registration: read_bank_file(&path)?.into(),
