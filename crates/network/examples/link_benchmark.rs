@@ -107,7 +107,7 @@ impl Arguments {
             ..PeerConditions::default()
         };
         let peers = vec![peer; self.replicas.into()];
-        LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, isolated: false }
+        LinkConditions { peers, bandwidth_mbit: self.bandwidth_mbit, ..LinkConditions::default() }
     }
 }
 

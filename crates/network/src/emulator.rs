@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Micros;
 
-/// The emulated bottleneck drops packets that would queue for longer than this.
+/// The length of the bottleneck's queue without `queue_bytes`.
 const BOTTLENECK_QUEUE_NS: u64 = 50_000_000;
 
 /// Conditions of the packets that this replica sends to one peer.
@@ -39,8 +39,15 @@ pub struct LinkConditions {
     pub peers: Vec<PeerConditions>,
     /// Limit on what this replica sends to all peers together.
     pub bandwidth_mbit: Option<u32>,
+    /// The drop-tail buffer in front of that limit. The default holds 50 ms.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue_bytes: Option<u64>,
     /// Drops everything that this replica sends or receives.
     pub isolated: bool,
+}
+
+fn compute_duration_ns(bytes: u64, bandwidth_mbit: u32) -> u64 {
+    bytes.saturating_mul(8_000) / u64::from(bandwidth_mbit.max(1))
 }
 
 /// The drop-tail queue that all links of a replica share under `bandwidth_mbit`.
@@ -59,7 +66,7 @@ impl Bottleneck {
         max_wait_ns: u64,
     ) -> Option<Micros> {
         let now_ns = now * 1_000;
-        let duration_ns = bytes as u64 * 8_000 / u64::from(bandwidth_mbit.max(1));
+        let duration_ns = compute_duration_ns(bytes as u64, bandwidth_mbit);
         let get_end = |idle_at_ns: u64| idle_at_ns.max(now_ns) + duration_ns;
         let idle_at_ns = self.idle_at_ns.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |at| {
             (at.saturating_sub(now_ns) <= max_wait_ns).then(|| get_end(at))
@@ -73,6 +80,7 @@ pub(crate) struct EmulatedPath {
     peer_index: u16,
     conditions: PeerConditions,
     bandwidth_mbit: Option<u32>,
+    queue_bytes: Option<u64>,
     isolated: bool,
     /// The end of the current interval of `loss_burst_us`, and whether its packets are lost.
     loss_interval: (Micros, bool),
@@ -85,6 +93,7 @@ impl EmulatedPath {
             peer_index,
             conditions: PeerConditions::default(),
             bandwidth_mbit: None,
+            queue_bytes: None,
             isolated: false,
             loss_interval: (0, false),
             random: SmallRng::seed_from_u64(seed),
@@ -95,6 +104,7 @@ impl EmulatedPath {
         let peer_conditions = conditions.peers.get(usize::from(self.peer_index));
         self.conditions = peer_conditions.copied().unwrap_or_default();
         self.bandwidth_mbit = conditions.bandwidth_mbit;
+        self.queue_bytes = conditions.queue_bytes;
         self.isolated = conditions.isolated;
     }
 
@@ -120,7 +130,10 @@ impl EmulatedPath {
         }
         let departure = match self.bandwidth_mbit {
             Some(bandwidth_mbit) => {
-                bottleneck.enqueue_bytes(now, bytes, bandwidth_mbit, BOTTLENECK_QUEUE_NS)?
+                let max_wait_ns = (self.queue_bytes).map_or(BOTTLENECK_QUEUE_NS, |bytes| {
+                    compute_duration_ns(bytes, bandwidth_mbit)
+                });
+                bottleneck.enqueue_bytes(now, bytes, bandwidth_mbit, max_wait_ns)?
             }
             None => now,
         };

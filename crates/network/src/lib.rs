@@ -29,9 +29,10 @@ pub use address::{Resolver, create_system_resolver};
 pub use config::{NetworkConfig, NetworkError, NetworkOptions, Peer, Transport};
 pub use emulator::{LinkConditions, PeerConditions};
 pub use keepalive::enable_keepalive;
+pub use link::compute_repetition_delay;
 pub use message::{MAX_MESSAGE_BYTES, Outgoing, Receiver};
 pub use network::Network;
-pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts};
+pub use statistics::{EgressStatistics, LinkStatistics, PacketCounts, SocketStatistics};
 pub use wulan_types::Priority;
 use wulan_types::{MILLISECOND, Micros, SECOND};
 

@@ -55,9 +55,21 @@ pub struct PacketCounts {
     pub short: u64,
     /// With only an ack or a ping of the link protocol.
     pub ack: u64,
+    /// With parity or repeated messages.
     pub parity: u64,
     /// All of these, and QUIC's own acks, probes and handshakes.
     pub total: u64,
+}
+
+/// The state of the UDP sockets. Counters start at zero when the network starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SocketStatistics {
+    /// The most packets of one system call. It is 1 while segmentation offload is off.
+    pub max_segment_count: u16,
+    /// Sends that have waited because the interface's queue was full.
+    pub blocked_send_count: u64,
+    /// Sends whose packets were lost on this host.
+    pub failed_send_count: u64,
 }
 
 /// The load on this replica's own interface, over all UDP links.
@@ -76,6 +88,8 @@ pub struct EgressStatistics {
     /// The standing queue that the links have in common.
     pub queue_delay_us: u64,
     pub packet_counts: PacketCounts,
+    #[serde(default)]
+    pub sockets: SocketStatistics,
 }
 
 impl EgressStatistics {
@@ -94,6 +108,15 @@ impl EgressStatistics {
                 ack: own_counts.ack + other_counts.ack,
                 parity: own_counts.parity + other_counts.parity,
                 total: own_counts.total + other_counts.total,
+            },
+            sockets: SocketStatistics {
+                max_segment_count: self
+                    .sockets
+                    .max_segment_count
+                    .min(other.sockets.max_segment_count),
+                blocked_send_count: self.sockets.blocked_send_count
+                    + other.sockets.blocked_send_count,
+                failed_send_count: self.sockets.failed_send_count + other.sockets.failed_send_count,
             },
         }
     }

@@ -255,7 +255,8 @@ impl Supervisor {
         let bandwidth_mbit = scenario.phases[phase_index]
             .get_bandwidth_mbit(self.replica_id)
             .map(|mbit| mbit.ceil() as u32);
-        LinkConditions { peers: peers.collect(), bandwidth_mbit, isolated }
+        let queue_bytes = scenario.phases[phase_index].get_queue_bytes(self.replica_id);
+        LinkConditions { peers: peers.collect(), bandwidth_mbit, queue_bytes, isolated }
     }
 
     async fn start_fault(&mut self, fault_index: usize) -> Result<()> {

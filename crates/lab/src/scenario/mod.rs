@@ -104,6 +104,9 @@ pub struct Phase {
     pub loss_percent: f64,
     pub loss_burst_ms: Option<f64>,
     pub bandwidth_mbit: Option<f64>,
+    /// The drop-tail buffer in front of `bandwidth_mbit`. The default holds 50 ms.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue_bytes: Option<u64>,
     #[serde(default, rename = "uplink", skip_serializing_if = "Vec::is_empty")]
     pub uplinks: Vec<UplinkOverride>,
     #[serde(default, rename = "link")]
@@ -118,8 +121,16 @@ pub const ONSET_SUFFIX: &str = "_onset";
 impl Phase {
     /// Returns the limit on the egress of `replica`.
     pub fn get_bandwidth_mbit(&self, replica: ReplicaId) -> Option<f64> {
-        let uplink = self.uplinks.iter().find(|uplink| uplink.replicas.contains(&replica));
-        uplink.map(|uplink| uplink.bandwidth_mbit).or(self.bandwidth_mbit)
+        self.find_uplink(replica).and_then(|uplink| uplink.bandwidth_mbit).or(self.bandwidth_mbit)
+    }
+
+    /// Returns the size of the buffer in front of that limit, unless it is the default.
+    pub fn get_queue_bytes(&self, replica: ReplicaId) -> Option<u64> {
+        self.find_uplink(replica).and_then(|uplink| uplink.queue_bytes).or(self.queue_bytes)
+    }
+
+    fn find_uplink(&self, replica: ReplicaId) -> Option<&UplinkOverride> {
+        self.uplinks.iter().find(|uplink| uplink.replicas.contains(&replica))
     }
 
     /// Returns the phases that this one stands for. An onset takes the ramp and starts the faults.
@@ -135,12 +146,14 @@ impl Phase {
     }
 }
 
-/// Replaces the phase's `bandwidth_mbit` for some members.
+/// Replaces the phase's uplink for some members. An absent key keeps the phase's value.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct UplinkOverride {
     pub replicas: Vec<ReplicaId>,
-    pub bandwidth_mbit: f64,
+    pub bandwidth_mbit: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub queue_bytes: Option<u64>,
 }
 
 /// Arrivals a second.

@@ -7,6 +7,7 @@ use std::sync::LazyLock;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use wulan_network::compute_repetition_delay;
 use wulan_replica::{PeerMessage, Priority};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
@@ -22,6 +23,9 @@ const SMALL_EXPECTED_WAIT_US: f64 = 200.0;
 /// The real link sends a small message in at most this many packets.
 const MAX_COPY_COUNT: i32 = 3;
 const MIN_RETRANSMISSION_US: Micros = 5 * MILLISECOND;
+/// The real link measures an outage from the packets on both sides of it.
+const OUTAGE_ESTIMATE_ERROR: Micros = 15 * MILLISECOND;
+const MAX_REPEATING_PERMILLE: f64 = 375.0;
 
 /// The share of a packet that a small message takes, since those for one peer are coalesced.
 const SMALL_MESSAGE_PACKETS: f64 = 0.5;
@@ -260,6 +264,12 @@ impl Links {
         interface.charge_service(now, service_us, false)
     }
 
+    /// Returns whether the real links would send each message twice. The second is not charged.
+    fn has_spare_capacity(&self, replica: ReplicaId) -> bool {
+        let limits = [&self.egresses, &self.interfaces];
+        limits.iter().all(|all| all[usize::from(replica)].mean_permille[0] < MAX_REPEATING_PERMILLE)
+    }
+
     pub fn clear_egress_queue(&mut self, replica: ReplicaId) {
         self.egresses[usize::from(replica)].free_at = 0.0;
     }
@@ -287,13 +297,17 @@ impl Links {
         delay += self.sample_host_delay(now + delay, to);
         let retransmission_us = MIN_RETRANSMISSION_US + round_trip_us + jitter_us;
         if loss_burst_us > 0 {
-            // A burst also takes a message's copies and parity.
+            // A burst also takes a message's parity, but not its repetition.
             let is_lost = |sent_at: &Micros| {
                 create_generator(!((sent_at / loss_burst_us) << 16 | index as u64))
                     .random_bool(loss_fraction)
             };
+            let repetition_us =
+                compute_repetition_delay(loss_burst_us + OUTAGE_ESTIMATE_ERROR, round_trip_us)
+                    .filter(|_| self.has_spare_capacity(from));
             let attempts = (now..).step_by(retransmission_us as usize);
-            delay += attempts.take_while(is_lost).count() as Micros * retransmission_us;
+            let mut attempts = attempts.flat_map(|time| [time, time + repetition_us.unwrap_or(0)]);
+            delay += attempts.find(|time| !is_lost(time)).map_or(0, |time| time - now);
         } else if loss_fraction > 0.0 {
             let expected_wait =
                 if is_small { SMALL_EXPECTED_WAIT_US } else { CODED_EXPECTED_WAIT_US };

@@ -78,7 +78,7 @@ impl DatagramTransport {
 
     pub fn get_egress_statistics(&self) -> EgressStatistics {
         let threads = self.mailboxes.iter().map(|mailbox| mailbox.get_egress_statistics());
-        threads.fold(EgressStatistics::default(), EgressStatistics::merge_with)
+        threads.reduce(EgressStatistics::merge_with).unwrap_or_default()
     }
 
     pub fn get_socket_buffer_bytes(&self) -> usize {

@@ -3,6 +3,7 @@
 use std::io::{self, IoSliceMut};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, BorrowedFd};
+use std::time::{Duration, Instant};
 
 use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
 use rustix::io::Errno;
@@ -10,12 +11,22 @@ use socket2::{Domain, Type};
 
 use super::burst::{Burst, BurstQueue};
 use crate::address::canonicalize_address;
-use crate::{Micros, NetworkOptions};
+use crate::{Micros, NetworkOptions, SocketStatistics};
 
 const RECEIVE_BUFFER_BYTES: usize = 1 << 16;
 const RECEIVE_BATCH_SIZE: usize = 16;
 /// Linux reports twice the size that was set, to cover its bookkeeping.
 const REPORTED_SIZE_FACTOR: usize = if cfg!(target_os = "linux") { 2 } else { 1 };
+/// The backlog holds at least the packets of one iteration.
+const MIN_BACKLOG_BYTES: usize = 1 << 20;
+/// A burst that the interface's queue refuses for this long is lost. That queue may be shorter than
+/// the burst, or serve only one slow peer.
+const MAX_BLOCKED_DURATION: Duration = Duration::from_millis(5);
+/// Bounds the work that forged ICMP messages can cause in one call.
+const MAX_DRAINED_ERRORS: usize = 64;
+const MAX_SEND_ATTEMPTS: usize = 3;
+/// The interval of the attempts to restore segmentation offload, and of the warnings about errors.
+const RECOVERY_INTERVAL: Duration = Duration::from_secs(60);
 
 /// Buffers for one `recvmmsg` call. Each may hold several packets of one sender.
 pub struct ReceiveBatch {
@@ -50,6 +61,8 @@ impl ReceiveBatch {
 struct Socket {
     socket: UdpSocket,
     state: UdpSocketState,
+    /// When segmentation offload was last probed.
+    probed_at: Instant,
 }
 
 impl Socket {
@@ -65,10 +78,48 @@ impl Socket {
         linux::force_buffer_sizes(&socket, buffer_bytes);
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
-        Ok(Self { socket: socket.into(), state })
+        // Without this, Linux reports success for a packet that the interface's queue has dropped.
+        state.enable_transport_errors((&socket).into())?;
+        Ok(Self { socket: socket.into(), state, probed_at: Instant::now() })
     }
 
-    fn send_burst(&self, Burst { route, packets, segment_bytes }: Burst) -> io::Result<()> {
+    /// quinn-udp turns segmentation offload off for good after one failure, such as during a change
+    /// of the route.
+    fn restore_offload(&mut self, now: Instant) {
+        if self.state.max_gso_segments() == 1
+            && now >= self.probed_at + RECOVERY_INTERVAL
+            && let Ok(state) = UdpSocketState::new((&self.socket).into())
+        {
+            (self.state, self.probed_at) = (state, now);
+        }
+    }
+
+    /// Discards the ICMP reports about earlier packets, and returns whether there were any.
+    fn drain_errors(&self) -> bool {
+        let receive_error = || self.state.recv_transport_error((&self.socket).into()).ok()?;
+        std::iter::from_fn(receive_error).take(MAX_DRAINED_ERRORS).count() > 0
+    }
+
+    fn send_burst(&self, burst: Burst) -> io::Result<()> {
+        let mut result = self.transmit_burst(burst);
+        // An ICMP report fails the next call, even one for another peer.
+        for _ in 1..MAX_SEND_ATTEMPTS {
+            if result.as_ref().is_err_and(|error| !is_full(error)) && self.drain_errors() {
+                result = self.transmit_burst(burst);
+            }
+        }
+        // The bursts from before a failure of the offload still have several segments.
+        if result.as_ref().is_err_and(|error| !is_full(error))
+            && self.state.max_gso_segments() == 1
+            && burst.packets.len() > burst.segment_bytes
+        {
+            let mut packets = burst.packets.chunks(burst.segment_bytes);
+            return packets.try_for_each(|packets| self.transmit_burst(Burst { packets, ..burst }));
+        }
+        result
+    }
+
+    fn transmit_burst(&self, Burst { route, packets, segment_bytes }: Burst) -> io::Result<()> {
         let transmit = Transmit {
             destination: route.destination,
             ecn: None,
@@ -86,6 +137,11 @@ impl Socket {
     }
 }
 
+/// Returns whether `error` means that the send buffer or the interface's queue is full.
+fn is_full(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::WOULDBLOCK | Errno::NOBUFS))
+}
+
 /// A listener, and a socket that dials the address family that the listener cannot reach.
 struct SocketPair {
     listen_address: SocketAddr,
@@ -93,7 +149,10 @@ struct SocketPair {
     /// Bound on first use, to an ephemeral port.
     dialer: Option<Socket>,
     buffer_bytes: usize,
-    has_reported_error: bool,
+    /// Since when the interface's queue has refused the first burst of the backlog.
+    blocked_at: Option<Instant>,
+    warned_at: Option<Instant>,
+    statistics: SocketStatistics,
 }
 
 impl SocketPair {
@@ -119,16 +178,28 @@ impl SocketPair {
         }
     }
 
-    /// Returns false if the send buffer is full. Any other failure counts as loss.
+    /// Returns false if the burst must wait for room in the kernel. Any other failure counts as loss.
     fn try_send_burst(&mut self, burst: Burst) -> bool {
         let destination = burst.route.destination;
-        match self.select_socket(destination).and_then(|socket| socket.send_burst(burst)) {
-            Ok(()) => {}
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return false,
+        let result = self.select_socket(destination).and_then(|socket| socket.send_burst(burst));
+        let blocked_at = self.blocked_at.take();
+        let Err(error) = result else { return true };
+        let now = Instant::now();
+        match Errno::from_io_error(&error) {
+            Some(Errno::WOULDBLOCK) => return false,
+            Some(Errno::NOBUFS)
+                if blocked_at.is_none_or(|time| now < time + MAX_BLOCKED_DURATION) =>
+            {
+                self.statistics.blocked_send_count += u64::from(blocked_at.is_none());
+                self.blocked_at = blocked_at.or(Some(now));
+                return false;
+            }
             // MTU discovery provokes this error, and recovers from it.
-            Err(error) if Errno::from_io_error(&error) == Some(Errno::MSGSIZE) => {}
-            Err(error) => {
-                if !std::mem::replace(&mut self.has_reported_error, true) {
+            Some(Errno::MSGSIZE) => {}
+            _ => {
+                self.statistics.failed_send_count += 1;
+                if self.warned_at.is_none_or(|time| now >= time + RECOVERY_INTERVAL) {
+                    self.warned_at = Some(now);
                     tracing::warn!(%destination, %error, "cannot send");
                 }
             }
@@ -140,7 +211,7 @@ impl SocketPair {
 /// The sockets of one thread.
 pub struct Sockets {
     pair: SocketPair,
-    /// Replaces the part of `socket_buffer_bytes` that the kernel did not grant for sending.
+    /// The bursts that the kernel has had no room for.
     backlog: BurstQueue,
 }
 
@@ -161,13 +232,17 @@ impl Sockets {
                 )?;
             }
             let buffer_bytes = listener.get_buffer_bytes()?;
-            let backlog = BurstQueue::new(options.socket_buffer_bytes.saturating_sub(buffer_bytes));
+            let backlog = BurstQueue::new(
+                options.socket_buffer_bytes.saturating_sub(buffer_bytes).max(MIN_BACKLOG_BYTES),
+            );
             let pair = SocketPair {
                 listen_address: address,
                 listener,
                 dialer: None,
                 buffer_bytes,
-                has_reported_error: false,
+                blocked_at: None,
+                warned_at: None,
+                statistics: SocketStatistics::default(),
             };
             Ok(Self { pair, backlog })
         };
@@ -182,6 +257,22 @@ impl Sockets {
     pub fn get_max_segment_count(&self) -> usize {
         let counts = self.list_sockets().map(|socket| socket.state.max_gso_segments());
         counts.min().unwrap_or(1)
+    }
+
+    /// Turns segmentation offload on again, if it has been off for long enough.
+    pub fn restore_offload(&mut self, now: Instant) {
+        let sockets = std::iter::once(&mut self.pair.listener).chain(&mut self.pair.dialer);
+        sockets.for_each(|socket| socket.restore_offload(now));
+    }
+
+    pub fn get_statistics(&self) -> SocketStatistics {
+        let max_segment_count = self.get_max_segment_count() as u16;
+        SocketStatistics { max_segment_count, ..self.pair.statistics }
+    }
+
+    /// Discards the ICMP reports, which would end every wait at once.
+    pub fn drain_errors(&self) {
+        self.list_sockets().for_each(|socket| _ = socket.drain_errors());
     }
 
     /// Returns whether IP fragmentation is off, as probing requires.
@@ -216,9 +307,17 @@ impl Sockets {
         let mut chunks = batch.storage.chunks_mut(RECEIVE_BUFFER_BYTES);
         let mut buffers: [IoSliceMut; RECEIVE_BATCH_SIZE] =
             std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        let count = self.list_sockets().nth(socket_index).and_then(|Socket { socket, state }| {
-            // An error is an empty socket, or an ICMP report about an earlier packet.
-            state.recv(socket.into(), &mut buffers, &mut batch.metadata).ok()
+        let count = self.list_sockets().nth(socket_index).and_then(|socket| {
+            let mut receive =
+                || socket.state.recv((&socket.socket).into(), &mut buffers, &mut batch.metadata);
+            match receive() {
+                // This is an ICMP report about an earlier packet.
+                Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
+                    socket.drain_errors();
+                    receive().ok()
+                }
+                result => result.ok(),
+            }
         });
         batch.count = count.unwrap_or(0);
         // An IPv6 socket reports IPv4 peers as mapped addresses, which equal no configured one.

@@ -102,3 +102,21 @@ fn bursts_wait_in_order_for_a_full_send_buffer_up_to_the_limit() {
     queue.release_bursts(0, &mut send_burst);
     assert_eq!((sent, queue.get_deadline()), (vec![0, 1, 2, 3], u64::MAX));
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn icmp_report_about_one_peer_loses_no_packet_of_another() {
+    let [receiver, closed] = [(); 2].map(|()| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap());
+    receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+    let destinations = [&closed, &receiver].map(|socket| socket.local_addr().unwrap());
+    drop(closed);
+    let listeners =
+        Sockets::bind_listeners((Ipv4Addr::LOCALHOST, 0).into(), &NetworkOptions::default());
+    let mut sockets = listeners.unwrap().remove(0);
+    for destination in destinations.repeat(10) {
+        let route = Route { destination, source: None };
+        sockets.send_burst(Burst { route, packets: FRAMES, segment_bytes: FRAMES.len() });
+    }
+    (0..10).for_each(|_| assert_eq!(receiver.recv(&mut [0; 64]).unwrap(), FRAMES.len()));
+    assert_eq!(sockets.get_statistics().failed_send_count, 0);
+}

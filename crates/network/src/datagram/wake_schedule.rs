@@ -11,6 +11,7 @@ use crate::{MILLISECOND, Micros};
 const MIN_WAKE_UP_INTERVAL: Micros = 100;
 /// It is also by how much the pacer and the emulator can be late.
 const MAX_WAKE_UP_INTERVAL: Micros = 2 * MILLISECOND;
+const PACING_WAKE_UP_INTERVAL: Micros = 250;
 const WAKE_UPS_PER_TICK: u64 = 12;
 /// Wake-ups that a quiet thread may have in a row.
 const WAKE_UP_BURST: Micros = 64;
@@ -18,6 +19,8 @@ const WAKE_UP_BURST: Micros = 64;
 const PEAK_BYTES_PER_US: usize = 1_000;
 
 pub struct WakeSchedule {
+    /// Whether the pacer needs its timers on time.
+    pub is_pacing: bool,
     tick_interval: Micros,
     max_sleep: Micros,
     next_wake_up_at: Micros,
@@ -30,6 +33,7 @@ pub struct WakeSchedule {
 impl WakeSchedule {
     pub fn new(socket_buffer_bytes: usize) -> Self {
         Self {
+            is_pacing: false,
             tick_interval: 0,
             max_sleep: (socket_buffer_bytes / PEAK_BYTES_PER_US) as Micros,
             next_wake_up_at: 0,
@@ -60,8 +64,10 @@ impl WakeSchedule {
     }
 
     pub fn record_wake_up(&mut self, now: Micros) {
-        let interval = (self.tick_interval / WAKE_UPS_PER_TICK)
-            .clamp(MIN_WAKE_UP_INTERVAL, MAX_WAKE_UP_INTERVAL);
+        let max_interval =
+            if self.is_pacing { PACING_WAKE_UP_INTERVAL } else { MAX_WAKE_UP_INTERVAL };
+        let interval =
+            (self.tick_interval / WAKE_UPS_PER_TICK).clamp(MIN_WAKE_UP_INTERVAL, max_interval);
         let burst = if self.tick_interval == 0 { WAKE_UP_BURST } else { 1 };
         self.next_wake_up_at = advance_schedule(self.next_wake_up_at, now, interval, burst);
     }

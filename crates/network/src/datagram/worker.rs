@@ -113,6 +113,7 @@ impl Worker {
             let now = self.context.get_time();
             self.apply_inbox(now, &inbox);
             self.sockets.flush_backlog();
+            self.egress.is_blocked = self.sockets.has_backlog();
             let deadline = self.visit_peers(now, RemotePeer::run_iteration);
             let deadline = if self.sockets.has_backlog() { now } else { deadline };
             if inbox.is_shutdown_requested {
@@ -159,7 +160,10 @@ impl Worker {
     fn update_rates(&mut self, now: Micros) {
         let slots = &mut self.peers.0;
         self.egress.update_rates(now, slots.iter_mut().filter_map(|slot| slot.peer.get_link()));
+        self.schedule.is_pacing = self.egress.has_short_bursts();
+        self.sockets.restore_offload(self.context.started_at + Duration::from_micros(now));
         let mut egress = self.egress.get_statistics();
+        egress.sockets = self.sockets.get_statistics();
         egress.packet_counts.total = slots.iter().map(|slot| slot.line.get_packet_count()).sum();
         let links = slots.iter().map(|slot| (slot.index, slot.peer.get_statistics(now)));
         if now >= self.log_due_at {
@@ -197,6 +201,9 @@ impl Worker {
         self.egress.record_idle_time(resumed_at - now);
         if !descriptors[0].revents().is_empty() {
             self.mailbox.clear_signal();
+        }
+        if descriptors.iter().any(|descriptor| descriptor.revents().contains(PollFlags::ERR)) {
+            self.sockets.drain_errors();
         }
     }
 

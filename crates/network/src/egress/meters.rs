@@ -10,6 +10,7 @@ pub enum PacketKind {
     Full,
     Short,
     Ack,
+    /// Parity or a repetition.
     Parity,
 }
 

@@ -4,6 +4,7 @@
 //! neither fake nor hide it, and a slow peer slows only its own link.
 
 mod backlog;
+mod burst_limit;
 mod fair_queue;
 mod feedback;
 mod meters;
@@ -13,6 +14,8 @@ mod rate_control;
 
 use self::backlog::Backlog;
 pub use self::backlog::InterfaceCounter;
+pub use self::burst_limit::TailLoss;
+use self::burst_limit::{BurstLimit, EgressState};
 use self::fair_queue::FairQueue;
 use self::meters::Meters;
 pub use self::meters::PacketKind;
@@ -50,10 +53,13 @@ const DOWNLOAD_WEIGHT: f64 = 4.0 / 3.0;
 /// Batches that queue for this long on most links gain little from overtaking bulk data.
 const BACKLOG_DELAY: Micros = 100 * MILLISECOND;
 const MAX_PROTECTED_UTILIZATION: f64 = 0.75;
+/// Any buffer holds this much of a burst.
+const MAX_IDLE_BYTES: f64 = 6_000.0;
 const LINKS_PER_BURST: f64 = 8.0;
 
 pub struct Egress {
     controller: RateController,
+    burst_limit: BurstLimit,
     pacer: Pacer,
     /// Keeps bulk data beyond its fair share from filling the queues of the path.
     bulk_pacer: Pacer,
@@ -65,10 +71,14 @@ pub struct Egress {
     tick_interval: Micros,
     meters: Meters,
     queue_delay: Micros,
+    /// That of the links, if a correct peer's is among those with outages.
+    outage_duration: Option<Micros>,
     /// The best estimate of this thread's capacity, and an upper bound, in bytes per second.
     capacity: f64,
     max_capacity: f64,
     backlog: Backlog,
+    /// Whether the kernel refuses packets. Messages then wait in the links, in order of priority.
+    pub is_blocked: bool,
 }
 
 impl Egress {
@@ -76,6 +86,7 @@ impl Egress {
         let share = 1.0 / options.get_thread_count() as f64;
         Self {
             controller: RateController::new(QUEUE_THRESHOLD),
+            burst_limit: BurstLimit::default(),
             pacer: Pacer::new(MAX_RATE),
             bulk_pacer: Pacer::new(INITIAL_BULK_RATE),
             fair_queue: FairQueue::default(),
@@ -84,9 +95,11 @@ impl Egress {
             tick_interval: 0,
             meters: Meters::default(),
             queue_delay: 0,
+            outage_duration: None,
             capacity: MAX_RATE,
             max_capacity: MAX_RATE,
             backlog: Backlog::new(counter),
+            is_blocked: false,
         }
     }
 
@@ -107,7 +120,8 @@ impl Egress {
     ) -> impl Iterator<Item = usize> + use<> {
         self.pacer.refill_tokens(now);
         self.bulk_pacer.refill_tokens(now);
-        self.backlog.drain_bytes(now, CAPACITY_MARGIN * self.max_capacity / self.get_byte_share());
+        let rate = CAPACITY_MARGIN * self.max_capacity / self.get_byte_share();
+        self.backlog.drain_bytes(now, rate, BURST_GAIN * self.meters.get_rates().interface_bytes);
         let has_tokens = self.pacer.admits_packet(Priority::Batch);
         let first_index = self.fair_queue.begin_round(link_count, has_tokens);
         (first_index..link_count).chain(0..first_index)
@@ -124,8 +138,12 @@ impl Egress {
         let is_extended =
             has_batch && !self.has_backlog() && self.controller.get_capacity().is_infinite();
         let weight = if has_bulk_data { DOWNLOAD_WEIGHT } else { 1.0 };
-        let quantum_bytes =
-            weight * self.pacer.get_burst_bytes() / if is_extended { 2.0 } else { LINKS_PER_BURST };
+        let turn_count = match is_extended {
+            _ if self.pacer.has_short_bursts => 1.0,
+            true => 2.0,
+            false => LINKS_PER_BURST,
+        };
+        let quantum_bytes = weight * self.pacer.get_burst_bytes() / turn_count;
         if self.pacer.admits_packet(Priority::Batch) {
             self.fair_queue.begin_turn(quantum_bytes);
         }
@@ -146,15 +164,32 @@ impl Egress {
     pub fn update_rates<'a>(&mut self, now: Micros, links: impl Iterator<Item = &'a mut Link>) {
         self.meters.update_rates(now, self.backlog.take_sent_bytes());
         let mut links: Vec<_> = links.collect();
-        self.update_controllers(now, &mut links);
+        let round_trip = self.update_controllers(now, &mut links);
         self.update_capacity(&links);
-        let rate_limit = self.compute_burst_rate(&links).min(CAPACITY_MARGIN * self.max_capacity);
+        self.update_outage_duration(now, &mut links);
+        let max_rate = self.compute_burst_rate(&links);
+        let state = EgressState {
+            burst_rate: max_rate.min(CAPACITY_MARGIN * self.max_capacity),
+            max_rate,
+            delivery_rate: self.controller.get_delivery_rate(),
+            queue_delay: self.queue_delay,
+            has_standing_queue: self.controller.has_standing_queue(),
+            round_trip,
+            fault_count: self.fault_count,
+        };
+        let tail_losses = links.iter_mut().map(|link| &mut link.tail_loss);
+        if self.burst_limit.update_rate(now, &state, tail_losses) {
+            self.controller.handle_full_buffer(now);
+        }
+        self.pacer.has_short_bursts = self.burst_limit.get_rate().is_some();
+        let rate_limit = state.burst_rate.min(self.burst_limit.get_rate().unwrap_or(MAX_RATE));
         self.pacer.set_rate(now, self.controller.get_rate(now).min(rate_limit));
         self.bulk_pacer
             .set_rate(now, self.compute_spare_rate().max(self.compute_min_bulk_rate(&links)));
     }
 
-    fn update_controllers(&mut self, now: Micros, links: &mut [&mut Link]) {
+    /// Returns the median round trip.
+    fn update_controllers(&mut self, now: Micros, links: &mut [&mut Link]) -> Micros {
         let feedbacks: Vec<_> = links.iter_mut().map(|link| link.take_feedback()).collect();
         let low_rank = self.get_rank(links.len(), 3);
         for (link, feedback) in links.iter_mut().zip(&feedbacks) {
@@ -177,6 +212,7 @@ impl Egress {
         self.controller.record_feedback(now, common, Congestion::default());
         let queue_delays = links.iter().map(|link| link.get_queue_delay(now) as f64);
         self.queue_delay = select_value(queue_delays, low_rank) as Micros;
+        common.round_trip
     }
 
     fn update_capacity(&mut self, links: &[&mut Link]) {
@@ -193,6 +229,22 @@ impl Egress {
             let error_count = CONFIDENCE_FACTOR / (links.len() as f64).sqrt();
             select_capacity(error_count, self.get_rank(links.len(), 3))
         };
+    }
+
+    fn update_outage_duration(&mut self, now: Micros, links: &mut [&mut Link]) {
+        if self.burst_limit.explains_losses(now) {
+            links.iter_mut().for_each(|link| link.forget_outages());
+        }
+        let mut durations =
+            Vec::from_iter(links.iter().filter_map(|link| link.get_outage_duration(now)));
+        durations.sort_unstable();
+        self.outage_duration =
+            (durations.len() > self.fault_count).then(|| durations[durations.len() / 2]);
+    }
+
+    /// Returns the duration of the outages that a link must expect before it has seen one itself.
+    pub fn get_outage_duration(&self) -> Option<Micros> {
+        self.outage_duration
     }
 
     /// Returns this thread's share of the recent bytes. An idle thread keeps a part of its share.
@@ -251,9 +303,18 @@ impl Egress {
             && (!is_preventive || self.get_utilization() < MAX_PROTECTED_UTILIZATION)
     }
 
+    /// Returns whether the capacity and the thread's time suffice to send the urgent messages twice.
+    pub fn permits_repetitions(&self) -> bool {
+        let rates = self.meters.get_rates();
+        2.0 * (rates.bytes - rates.bulk_bytes - rates.parity_bytes)
+            < MAX_PROTECTED_UTILIZATION * self.capacity.min(self.pacer.get_rate())
+            && self.has_headroom(true)
+    }
+
     pub fn admits_packet(&self, priority: Priority) -> bool {
         self.pacer.admits_packet(priority)
-            && (priority == Priority::Control || self.fair_queue.has_deficit())
+            && (priority == Priority::Control
+                || (self.fair_queue.has_deficit() && !self.is_blocked))
             && (!self.is_limited_to_spare_rate(priority) || self.bulk_pacer.admits_packet(priority))
     }
 
@@ -269,6 +330,11 @@ impl Egress {
     /// Behind a backlog nothing is spare, and the fair queue alone divides the capacity.
     fn is_limited_to_spare_rate(&self, priority: Priority) -> bool {
         priority == Priority::Bulk && !self.has_backlog()
+    }
+
+    /// Returns whether the bursts are so short that a late timer would lower the rate.
+    pub fn has_short_bursts(&self) -> bool {
+        self.pacer.has_short_bursts
     }
 
     /// Returns the interval at which the links can expect messages to send, or 0.
@@ -294,6 +360,11 @@ impl Egress {
         self.backlog.add_packet(bytes as u64) as f32
     }
 
+    /// Returns whether the next packet leaves an interface that is idle or nearly so.
+    pub fn is_idle(&self) -> bool {
+        self.backlog.get_burst_bytes() < MAX_IDLE_BYTES.min(self.pacer.get_burst_bytes())
+    }
+
     pub fn record_idle_time(&mut self, duration: Micros) {
         self.meters.record_idle_time(duration);
     }
@@ -314,6 +385,7 @@ impl Egress {
             control_permille: (1e3 * self.meters.get_rates().control_bytes / self.capacity) as u16,
             queue_delay_us: self.queue_delay,
             packet_counts: self.meters.get_packet_counts(),
+            sockets: Default::default(),
         }
     }
 }

@@ -12,6 +12,9 @@ const MIN_BURST_BYTES: f64 = 16_384.0;
 const MAX_BURST_BYTES: f64 = 524_288.0;
 /// Control messages may overdraw the bucket by this much, so they do not wait for batches.
 const CONTROL_DEBT_BYTES: f64 = 160_000.0;
+/// In front of a shallow buffer, a burst is this many seconds at the rate, and the debt half of that.
+const SHORT_BURST_SECONDS: f64 = 0.000_5;
+const MIN_SHORT_BURST_BYTES: f64 = 1_500.0;
 /// An empty bucket admits other messages again at this share of a burst.
 const RESUME_SHARE: f64 = 0.7;
 
@@ -22,11 +25,18 @@ pub struct Pacer {
     /// Bytes per second.
     rate: f64,
     is_exhausted: bool,
+    pub has_short_bursts: bool,
 }
 
 impl Pacer {
     pub fn new(rate: f64) -> Self {
-        Self { tokens: f64::INFINITY, refilled_at: 0, rate, is_exhausted: false }
+        Self {
+            tokens: f64::INFINITY,
+            refilled_at: 0,
+            rate,
+            is_exhausted: false,
+            has_short_bursts: false,
+        }
     }
 
     pub fn get_rate(&self) -> f64 {
@@ -39,7 +49,14 @@ impl Pacer {
     }
 
     pub fn get_burst_bytes(&self) -> f64 {
-        (self.rate * BURST_SECONDS).clamp(MIN_BURST_BYTES, MAX_BURST_BYTES)
+        match self.has_short_bursts {
+            true => (self.rate * SHORT_BURST_SECONDS).max(MIN_SHORT_BURST_BYTES),
+            false => (self.rate * BURST_SECONDS).clamp(MIN_BURST_BYTES, MAX_BURST_BYTES),
+        }
+    }
+
+    fn get_max_debt(&self) -> f64 {
+        if self.has_short_bursts { self.get_burst_bytes() / 2.0 } else { CONTROL_DEBT_BYTES }
     }
 
     pub fn refill_tokens(&mut self, now: Micros) {
@@ -56,7 +73,7 @@ impl Pacer {
 
     pub fn admits_packet(&self, priority: Priority) -> bool {
         match priority {
-            Priority::Control => self.tokens > -CONTROL_DEBT_BYTES,
+            Priority::Control => self.tokens > -self.get_max_debt(),
             Priority::Batch | Priority::Bulk => !self.is_exhausted,
         }
     }
@@ -65,7 +82,7 @@ impl Pacer {
     pub fn get_send_time(&self, priority: Priority) -> Micros {
         let tokens = match priority {
             _ if !self.is_exhausted => return 0,
-            Priority::Control => -CONTROL_DEBT_BYTES / 2.0,
+            Priority::Control => -self.get_max_debt() / 2.0,
             Priority::Batch | Priority::Bulk => RESUME_SHARE * self.get_burst_bytes(),
         };
         let wait = (tokens - self.tokens).max(0.0) / self.rate * SECOND as f64;

@@ -1,7 +1,7 @@
-//! A rate controller that sets no limit until a bottleneck shows. It ignores random loss, steps in
-//! the delay and short stalls. One runs for the whole egress, and one for each link.
+//! A rate controller that sets no limit until a bottleneck shows. It ignores random loss, outages,
+//! steps in the delay and short stalls. One runs for the whole egress, and one for each link.
 //!
-//! Congestion is a one-way delay that keeps growing, or loss far above the path's random loss.
+//! Congestion is a one-way delay that keeps growing, or lasting loss far above the random loss.
 //! Once it has persisted, the controller measures the capacity and repeats this cycle:
 //!
 //! ```text
@@ -131,6 +131,15 @@ impl RateController {
         self.episode.is_some_and(|(_, last)| last == self.updated_at)
     }
 
+    /// Returns the delay when the queue was last empty.
+    pub fn get_base_delay_us(&self) -> f64 {
+        self.base_delay_us
+    }
+
+    pub fn has_standing_queue(&self) -> bool {
+        self.get_excess_delay_us() > (self.queue_threshold + self.last.round_trip / 20) as f64
+    }
+
     /// Returns the whole growth of the delay since the queue was last empty.
     pub fn get_excess_delay_us(&self) -> f64 {
         self.last.delay_us - self.base_delay_us
@@ -169,12 +178,23 @@ impl RateController {
                 self.random_loss = feedback.loss.min(feedback.isolated_loss);
             }
         } else if (has_heavy_loss || has_queue) && self.confirm_bottleneck(now) {
-            let capacity = self.delivery_rate;
-            tracing::debug!(capacity, queue_us, feedback.loss, "congestion");
-            self.cycle = Some(Cycle { started_at: now, capacity, queue_us, is_drained: false });
+            self.start_cycle(now, queue_us);
         } else if self.get_probe_progress(now).is_some_and(|progress| progress > 2.0) {
             self.cycle = None;
         }
+    }
+
+    /// Takes proof of a bottleneck whose queue does not show as a delay.
+    pub fn handle_full_buffer(&mut self, now: Micros) {
+        if self.cycle.as_ref().is_none_or(|cycle| cycle.is_drained) {
+            self.start_cycle(now, FULL_BUFFER_US);
+        }
+    }
+
+    fn start_cycle(&mut self, now: Micros, queue_us: f64) {
+        let capacity = self.delivery_rate;
+        tracing::debug!(capacity, queue_us, self.last.loss, "congestion");
+        self.cycle = Some(Cycle { started_at: now, capacity, queue_us, is_drained: false });
     }
 
     fn update_estimates(&mut self, now: Micros, feedback: Feedback) {

@@ -4,8 +4,8 @@ use crate::{MILLISECOND, Micros, SECOND};
 
 /// Longer runs of lost packets come from outages or full buffers, where parity does not help.
 const MAX_RANDOM_RUN: u32 = 3;
-/// A burst is an overflow if random loss would cause it with less than this probability.
-const OVERFLOW_PROBABILITY: f64 = 1e-5;
+/// A run is long if random loss would cause it with less than this probability.
+const LONG_RUN_PROBABILITY: f64 = 1e-5;
 /// Bounds how long one outage suspends redundancy.
 const MAX_COUNTED_BURST: u32 = 16;
 /// Keeps one loss on an idle link from being read as a high rate.
@@ -43,12 +43,12 @@ pub struct LossEstimator {
     bursts: DecayingRate,
     decayed_at: Micros,
     run_length: u32,
-    overflowed_at: Micros,
 }
 
 impl LossEstimator {
-    /// Records the outcome of the next packet in the order of sending.
-    pub fn record_packet(&mut self, now: Micros, is_lost: bool) {
+    /// Records the outcome of the next packet in the order of sending. Returns whether it ends a run
+    /// of losses that is too long to be random.
+    pub fn record_packet(&mut self, now: Micros, is_lost: bool) -> bool {
         let elapsed = now - self.decayed_at;
         if elapsed >= 10 * MILLISECOND {
             self.fast.decay_counts(elapsed, 150 * MILLISECOND);
@@ -58,17 +58,17 @@ impl LossEstimator {
         }
         if is_lost {
             self.run_length = self.run_length.saturating_add(1);
-            return;
+            return false;
         }
         let run_length = std::mem::take(&mut self.run_length);
         let (random_count, burst_count) =
             if run_length <= MAX_RANDOM_RUN { (run_length, 0) } else { (0, run_length) };
-        if burst_count > 0 && self.get_loss().powf(burst_count.into()) < OVERFLOW_PROBABILITY {
-            self.overflowed_at = now;
-        }
+        let is_long =
+            burst_count > 0 && self.get_loss().powf(burst_count.into()) < LONG_RUN_PROBABILITY;
         self.fast.add_run(random_count);
         self.slow.add_run(random_count);
         self.bursts.add_run(burst_count.min(MAX_COUNTED_BURST));
+        is_long
     }
 
     /// Records that `count` of the delivered packets were lost and restored from parity.
@@ -82,11 +82,6 @@ impl LossEstimator {
     /// it prevails only when loss has just risen.
     pub fn get_loss(&self) -> f64 {
         self.slow.get_rate().max(0.7 * self.fast.get_rate())
-    }
-
-    /// Returns when the last overflow was detected, or 0.
-    pub fn get_overflow_time(&self) -> Micros {
-        self.overflowed_at
     }
 
     /// Returns whether packets are lost in bursts, as behind a full buffer. Its short runs of

@@ -5,10 +5,12 @@ mod dispersion;
 mod feedback;
 mod limits;
 mod loss;
+mod outages;
 mod parity;
 mod reassembly;
 mod received_packets;
 mod reordering;
+mod repetitions;
 mod send_queue;
 mod sent_packets;
 #[cfg(test)]
@@ -26,11 +28,13 @@ use self::loss::LossEstimator;
 use self::parity::ParityEncoder;
 use self::reassembly::Reassembler;
 use self::received_packets::ReceivedPackets;
+use self::repetitions::Repetitions;
+pub use self::repetitions::compute_repetition_delay;
 use self::send_queue::SendQueue;
 use self::sent_packets::SentPackets;
 pub use self::transmit::{Packet, PacketWriter};
 use self::wire::{Ack, Frame, LARGE_PACKET_BYTES, PADDING};
-use crate::egress::{Congestion, Feedback, Pacer, RateController};
+use crate::egress::{Congestion, Feedback, Pacer, RateController, TailLoss};
 use crate::erasure::Decoder;
 use crate::{LinkStatistics, MILLISECOND, Micros, Priority, SECOND};
 
@@ -90,7 +94,9 @@ pub struct Link {
     sent: SentPackets,
     received: ReceivedPackets,
     loss: LossEstimator,
+    pub tail_loss: TailLoss,
     parity: ParityEncoder,
+    repetitions: Repetitions,
     decoder: Decoder,
     feedback: FeedbackCollector,
     controller: RateController,
@@ -119,7 +125,9 @@ impl Link {
             sent: SentPackets::new(round_trip.max(1)),
             received: ReceivedPackets::default(),
             loss: LossEstimator::default(),
+            tail_loss: TailLoss::default(),
             parity: ParityEncoder::default(),
+            repetitions: Repetitions::default(),
             decoder: Decoder::default(),
             feedback: FeedbackCollector::default(),
             controller: RateController::new(QUEUE_THRESHOLD),
@@ -138,7 +146,10 @@ impl Link {
 
     /// Sets the length of a full packet. It may fall while messages are in flight.
     pub fn set_packet_capacity(&mut self, packet_capacity: usize) {
-        self.packet_capacity = packet_capacity.max(MIN_PACKET_CAPACITY);
+        let packet_capacity = packet_capacity.max(MIN_PACKET_CAPACITY);
+        if packet_capacity < std::mem::replace(&mut self.packet_capacity, packet_capacity) {
+            self.repetitions.clear_queue();
+        }
     }
 
     pub fn get_packet_capacity(&self) -> usize {
@@ -227,7 +238,8 @@ impl Link {
 
     /// Returns what the acks since the last call showed.
     pub fn take_feedback(&mut self) -> Feedback {
-        self.feedback.close_interval(self.sent.get_round_trip(), &self.loss)
+        let base_delay_us = self.controller.get_base_delay_us();
+        self.feedback.close_interval(self.sent.get_round_trip(), base_delay_us, &self.loss)
     }
 
     /// Returns the time that the egress takes for one byte, less `error_count` standard errors.
@@ -238,6 +250,15 @@ impl Link {
     /// Returns the growth of the one-way delay since the path's queue was last empty.
     pub fn get_excess_delay_us(&self) -> f64 {
         self.controller.get_excess_delay_us()
+    }
+
+    /// Returns how long the path's outages last, if it has had one recently.
+    pub fn get_outage_duration(&self, now: Micros) -> Option<Micros> {
+        self.feedback.outages.get_duration(now)
+    }
+
+    pub fn forget_outages(&mut self) {
+        self.feedback.outages = Default::default();
     }
 
     /// Sets the rate limit and the share of parity. `shared` is the congestion of the egress.
@@ -338,10 +359,11 @@ impl Link {
         let now = arrival.now;
         let retransmission_count = self.retransmission_count;
         let sample = self.sent.handle_ack(arrival, ack, |packet, is_lost| {
-            self.loss.record_packet(now, is_lost);
-            self.feedback.record_packet(packet.bytes, is_lost);
-            if is_lost && !packet.contents.is_empty() {
-                self.retransmission_count += 1;
+            let ends_long_run = self.loss.record_packet(now, is_lost);
+            self.feedback.record_packet(now, &packet, is_lost, ends_long_run);
+            if !packet.contents.is_empty() {
+                self.tail_loss.record_packet(packet.is_leading, is_lost);
+                self.retransmission_count += u64::from(is_lost);
             }
             for (priority, span) in packet.contents {
                 let queue = &mut self.queues[priority as usize];

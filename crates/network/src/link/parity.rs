@@ -106,7 +106,8 @@ impl ParityEncoder {
         let (due_at, due_number) = self.deadline?;
         // Parity that is due before the next frame joins this one.
         let is_nearly_due = self.owed_count >= 0.5 || now + self.tick_interval >= due_at;
-        if !(self.owed_count >= 1.0 || number >= due_number || is_end_of_burst && is_nearly_due) {
+        let is_due = self.owed_count >= 1.0 || number >= due_number || now >= due_at;
+        if !(is_due || is_end_of_burst && is_nearly_due) {
             return None;
         }
         // A long source that has had its share of parity must not lengthen that of short ones.

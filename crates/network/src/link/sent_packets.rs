@@ -27,6 +27,8 @@ pub struct SentPacket {
     pub bytes: u32,
     /// Estimated bytes of all links that were ahead of it at the egress, if it is large.
     pub backlog_bytes: Option<f32>,
+    /// Whether it left an idle interface.
+    pub is_leading: bool,
     /// Whether parity covers it.
     pub is_protected: bool,
     pub contents: PacketContents,

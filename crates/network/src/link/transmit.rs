@@ -12,7 +12,7 @@ use super::wire::{
     FRAGMENT_HEADER_BYTES, Frame, LARGE_PACKET_BYTES, NUMBER_BYTES, PADDING, SYMBOL_HEADER_BYTES,
     encode_symbol_header,
 };
-use super::{Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES};
+use super::{Link, MAX_ACK_DELAY, PACKET_OVERHEAD_BYTES, compute_repetition_delay};
 use crate::egress::{Egress, PacketKind, UPDATE_INTERVAL};
 use crate::{MILLISECOND, Micros, Priority};
 
@@ -52,7 +52,9 @@ impl Link {
             send_time = send_time
                 .min(self.pacer.get_send_time(priority).max(egress.get_send_time(priority)));
         }
-        let timers = [self.get_ack_deadline(egress), self.parity.get_deadline()];
+        let redundancy_at = (self.parity.get_deadline().min(self.repetitions.get_deadline()))
+            .max(egress.get_send_time(Priority::Control));
+        let timers = [self.get_ack_deadline(egress), redundancy_at];
         timers.into_iter().fold(send_time.min(self.get_probe_deadline(egress)), Micros::min)
     }
 
@@ -76,7 +78,11 @@ impl Link {
         if !self.has_data(Priority::Batch) && !self.has_data(Priority::Bulk) {
             writer.egress.end_turn();
         }
-        while self.write_parity_packet(true, writer) {}
+        let is_end_of_burst = self.list_sendable_priorities(now).next().is_none();
+        while writer.egress.admits_packet(Priority::Control)
+            && (self.write_parity_packet(is_end_of_burst, writer) || self.write_repetition(writer))
+        {
+        }
         let is_probe_due = now >= self.get_probe_deadline(writer.egress);
         if is_probe_due || now >= self.get_ack_deadline(writer.egress) {
             self.write_ack_packet(is_probe_due, writer);
@@ -147,6 +153,7 @@ impl Link {
             encode_symbol_header(0, writer.buffer);
         }
         self.write_ack(now, writer.buffer);
+        let fragments_start = writer.buffer.len();
         let mut draft = PacketDraft::new(PacketKind::Short);
         draft.is_protected = symbol_bytes.is_some();
         while let Some(priority) = self.select_priority(now, writer.egress) {
@@ -158,6 +165,7 @@ impl Link {
             draft.contents.push((priority, span));
             Frame::Fragment(priority, fragment).encode(writer.buffer);
         }
+        let fragments = fragments_start..writer.buffer.len();
         if capacity - writer.buffer.len() <= FRAGMENT_HEADER_BYTES {
             // One segmented send needs packets of equal length.
             writer.buffer.resize(capacity, PADDING);
@@ -167,7 +175,41 @@ impl Link {
         if symbol_bytes.is_some() {
             self.parity.insert_source(now, packet.number, packet.bytes.slice(SYMBOL_OFFSET..));
         }
+        if let Some(delay) = self.get_repetition_delay(now, first_priority, writer.egress) {
+            self.repetitions.push_frames(now + delay, packet.bytes.slice(fragments));
+        }
         (writer.emit)(packet);
+    }
+
+    fn get_repetition_delay(
+        &self,
+        now: Micros,
+        priority: Priority,
+        egress: &Egress,
+    ) -> Option<Micros> {
+        let duration = self.get_outage_duration(now).or(egress.get_outage_duration())?;
+        let is_backlogged = self.queues[priority as usize].get_queue_delay(now) > duration;
+        let has_headroom = !is_backlogged
+            && self.controller.get_rate(now).is_infinite()
+            && egress.permits_repetitions();
+        compute_repetition_delay(duration, self.sent.get_min_round_trip())
+            .filter(|_| self.config.redundancy && priority != Priority::Bulk && has_headroom)
+    }
+
+    /// Returns whether any repetition was due.
+    fn write_repetition(&mut self, writer: &mut PacketWriter<impl FnMut(Packet)>) -> bool {
+        if self.repetitions.get_deadline() > writer.now {
+            return false;
+        }
+        self.begin_packet(writer.buffer);
+        self.repetitions.write_frames(writer.now, writer.buffer, self.packet_capacity);
+        // One segmented send needs packets of equal length, and the original had an ack too.
+        if writer.buffer.len() > self.packet_capacity / 8 * 7 {
+            writer.buffer.resize(self.packet_capacity, PADDING);
+        }
+        let packet = self.finish_packet(PacketDraft::new(PacketKind::Parity), writer);
+        (writer.emit)(packet);
+        true
     }
 
     /// Returns whether any parity was due.
@@ -223,11 +265,13 @@ impl Link {
         self.pacer.spend_tokens(wire_bytes);
         self.sent_bytes += wire_bytes as u64;
         self.sent_at = writer.now;
+        let is_leading = writer.egress.is_idle();
         let backlog_bytes = writer.egress.record_packet(kind, wire_bytes, message_bytes);
         self.sent.insert_packet(SentPacket {
             sent_at: writer.now,
             bytes: wire_bytes as u32,
             backlog_bytes: (bytes.len() >= LARGE_PACKET_BYTES).then_some(backlog_bytes),
+            is_leading,
             is_protected,
             contents,
         });

@@ -235,6 +235,23 @@ fn register_egress(registry: &mut Registry, egress: &EgressStatistics) {
         family.get_or_create(&[("kind", kind.into())]).inc_by(count);
     }
     registry.register("sent_packets", "UDP packets sent to members", family);
+    let sockets = egress.sockets;
+    let segment_count = ConstGauge::new(f64::from(sockets.max_segment_count));
+    registry.register(
+        "send_segments",
+        "Most packets of one send; 1 without offload",
+        segment_count,
+    );
+    for (name, help, count) in [
+        (
+            "blocked_sends",
+            "Sends that waited for the interface's queue",
+            sockets.blocked_send_count,
+        ),
+        ("failed_sends", "Sends whose packets were lost on this host", sockets.failed_send_count),
+    ] {
+        registry.register(name, help, ConstCounter::new(count));
+    }
 }
 
 fn register_members(registry: &mut Registry, status: &NodeStatus) {

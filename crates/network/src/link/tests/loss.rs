@@ -7,8 +7,9 @@ use crate::{Priority, SECOND};
 /// Sends 3,000 packets in one second, and loses the first `run_length` of every `period`.
 fn estimate_loss(run_length: u64, period: u64) -> LossEstimator {
     let mut estimator = LossEstimator::default();
-    (0..3_000)
-        .for_each(|number| estimator.record_packet(number * 333, number % period < run_length));
+    for number in 0..3_000 {
+        estimator.record_packet(number * 333, number % period < run_length);
+    }
     estimator
 }
 

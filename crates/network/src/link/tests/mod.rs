@@ -1,3 +1,4 @@
+mod bursts;
 mod delivery;
 mod invalid_frames;
 mod loss;

@@ -15,6 +15,7 @@ fn measure_round_trip(times: [(Micros, Micros); 3]) -> Micros {
             sent_at,
             bytes: 1,
             backlog_bytes: None,
+            is_leading: false,
             is_protected: false,
             contents,
         });

@@ -128,6 +128,9 @@ pub struct Simulation {
     pub batch_interval: Micros,
     /// The share of packets that [`Self::set_conditions`] delays by 10 ms more.
     pub reordering_percent: u32,
+    /// The `loss_burst_us` and the `queue_bytes` of [`Self::set_conditions`].
+    pub loss_burst_us: Micros,
+    pub queue_bytes: Option<u64>,
     /// How many of the first links get no batches.
     pub declining_count: usize,
     tick_interval: Micros,
@@ -146,6 +149,8 @@ impl Simulation {
             batch_bytes,
             batch_interval: BATCH_INTERVAL,
             reordering_percent: 0,
+            loss_burst_us: 0,
+            queue_bytes: None,
             declining_count: 0,
             tick_interval: 0,
             frame: Vec::new(),
@@ -166,11 +171,13 @@ impl Simulation {
             delay_us: round_trip_ms * 500,
             jitter_us: round_trip_ms * 25,
             loss_ppm,
+            loss_burst_us: self.loss_burst_us,
             reordering_ppm: self.reordering_percent * 10_000,
             reordering_delay_us: 10 * MILLISECOND,
             ..PeerConditions::default()
         }];
-        let conditions = LinkConditions { peers, bandwidth_mbit: None, isolated: false };
+        let conditions =
+            LinkConditions { peers, queue_bytes: self.queue_bytes, ..Default::default() };
         for (sender, receiver) in self.sender.ends.iter_mut().zip(&mut self.receivers) {
             sender
                 .path
