@@ -5,7 +5,7 @@ use wulan_types::*;
 
 use crate::HeightSignature;
 use crate::certifier::{Certifier, SignatureCollector};
-use crate::executor::{ExecutedBlock, Executor};
+use crate::executor::{BlockExecutor, ExecutedBlock};
 
 /// Accepts every signature, except under the strict rule.
 struct LenientScheme;
@@ -64,7 +64,7 @@ fn certificate_holds_only_strictly_valid_first_signatures() {
 /// Returns how many blocks execute without a certificate, if each has `entry_count` entries of 128,000 bytes.
 fn count_uncertified_blocks(entry_count: usize) -> usize {
     let cluster = TestCluster::new(4);
-    let mut executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
+    let mut executor = BlockExecutor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
     let addresses = Addresses { peer_address: "a".repeat(128_000), client_address: "".into() };
     let operation = Operation::Bank(BankAction::SetAddresses(addresses).into());
     let admin = cluster.create_signer("admin", 0, 0);

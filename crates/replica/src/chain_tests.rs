@@ -5,7 +5,7 @@ use std::sync::Arc;
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 
 mod closed_lanes;
 
@@ -13,7 +13,7 @@ const START_TIME: Micros = 1_800_000_000 * SECOND;
 
 struct Chain {
     cluster: TestCluster,
-    executor: Executor,
+    executor: BlockExecutor,
     time: Micros,
     view: usize,
 }
@@ -24,7 +24,7 @@ impl Chain {
     }
 
     fn from_cluster(cluster: TestCluster) -> Self {
-        let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
+        let executor = BlockExecutor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
         Self { cluster, executor, time: START_TIME, view: 0 }
     }
 

@@ -15,7 +15,7 @@ use wulan_types::{
     RulesVersion, SnapshotCertificate, SnapshotManifest,
 };
 
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::history::recent::RecentBlocks;
 use crate::history::{HistoryResult, HistoryTask};
 use crate::queries::{Read, ReadOutcome};
@@ -85,7 +85,7 @@ pub(crate) enum TaskResult {
     SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
     SnapshotCommitted(Arc<SnapshotCertificate>),
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
-    SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<Executor>, LoadError>),
+    SnapshotInstalled(Arc<SnapshotCertificate>, Result<Box<BlockExecutor>, LoadError>),
     ChunksLinked { height: Height, missing: BTreeSet<u32> },
     PagesStored { height: Height, indexes: Vec<u32> },
     HistoryFilled(FillResult),

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::ledger_time::LaneClocks;
 
 const START_TIME: Micros = 1_800_000_000 * SECOND;
@@ -171,7 +171,7 @@ fn one_early_timestamp_in_the_first_block_does_not_stop_a_new_cluster() {
 fn timestamps_of_retired_keys_do_not_move_ledger_time() {
     let cluster = TestCluster::new(31);
     let (committee, genesis) = (&cluster.committee, &cluster.genesis);
-    let mut executor = Executor::from_genesis(genesis, committee.cluster_id);
+    let mut executor = BlockExecutor::from_genesis(genesis, committee.cluster_id);
     let mut run_block = |lanes: Range<ReplicaId>, time, requests: &[Request]| {
         let sign_batch = |lane| {
             let (keyring, tip) =
@@ -205,7 +205,7 @@ fn timestamps_of_retired_keys_do_not_move_ledger_time() {
 /// An executor whose lanes are all at `START_TIME`.
 struct Chain {
     cluster: TestCluster,
-    executor: Executor,
+    executor: BlockExecutor,
     /// How long after ledger time the requests are created.
     request_lead_us: Micros,
     /// That of the next cuts.
@@ -216,7 +216,7 @@ impl Chain {
     fn new() -> Self {
         let genesis = Genesis::clone(&TestCluster::new(31).genesis);
         let cluster = TestCluster::from_genesis(genesis, Arc::new(testing::HashScheme));
-        let executor = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
+        let executor = BlockExecutor::from_genesis(&cluster.genesis, cluster.committee.cluster_id);
         let mut chain = Self { cluster, executor, request_lead_us: 0, timestamp: START_TIME };
         chain.run_block((0..31).map(|lane| (lane, START_TIME)));
         chain

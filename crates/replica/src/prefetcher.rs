@@ -6,7 +6,7 @@ use wulan_types::{Batch, Record};
 
 use crate::Action;
 use crate::context::Context;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::job::Task;
 
 /// Leaves a thread for the read that a block waits for.
@@ -21,7 +21,7 @@ pub(crate) struct Prefetcher {
 
 impl Prefetcher {
     /// Due once, after a poll has produced its actions.
-    pub fn prefetch_batches(&mut self, context: &mut Context, executor: &Executor) {
+    pub fn prefetch_batches(&mut self, context: &mut Context, executor: &BlockExecutor) {
         for action in &context.actions {
             if let Action::Append(Record::Batch(batch)) = action
                 && batch.requests.iter().any(|request| request.operation.get_reference().is_some())

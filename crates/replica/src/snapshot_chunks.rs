@@ -18,7 +18,7 @@ use wulan_types::{
 };
 
 use crate::chain::ChainState;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 
 /// The chunks that are read at once when a snapshot is loaded.
 const READ_GROUP_LENGTH: usize = 64;
@@ -123,7 +123,7 @@ pub(crate) fn load_snapshot(
     supported_version: RulesVersion,
     known_change_count: u32,
     mut known_references: StoredReferences,
-) -> Result<Executor, LoadError> {
+) -> Result<BlockExecutor, LoadError> {
     let manifest = &certificate.manifest;
     let (mut valid_count, transient_cause) = (0, Cell::new(None));
     let create_error = || transient_cause.take().map_or(LoadError::Damaged, LoadError::Unavailable);
@@ -150,7 +150,7 @@ pub(crate) fn load_snapshot(
     let ledger =
         Ledger::restore_stored(genesis, known_references, chunks).map_err(|_| create_error())?;
     let is_complete = valid_count == indexes.len();
-    is_complete.then(|| Executor::new(ledger, state)).ok_or_else(create_error)
+    is_complete.then(|| BlockExecutor::new(ledger, state)).ok_or_else(create_error)
 }
 
 /// Adds the chunks that other stored snapshots have to the snapshot of `manifest`. Returns the

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use crate::certifier::SignatureCollector;
 use crate::context::Context;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::job::Task;
 use crate::snapshot_chunks::SnapshotDraft;
 use crate::{HeightSignature, PeerMessage};
@@ -51,14 +51,14 @@ impl Snapshots {
     }
 
     /// Starts a snapshot of `executor`, which is at an epoch boundary, unless another has priority.
-    pub fn start_snapshot(&mut self, context: &mut Context, executor: &Executor) {
+    pub fn start_snapshot(&mut self, context: &mut Context, executor: &BlockExecutor) {
         if self.capture_due_state(executor) {
             self.write_snapshot(context);
         }
     }
 
     /// Captures what `start_snapshot` would write. Returns false if another snapshot has priority.
-    pub fn capture_due_state(&mut self, executor: &Executor) -> bool {
+    pub fn capture_due_state(&mut self, executor: &BlockExecutor) -> bool {
         let is_kept = |pending: &PendingSnapshot| executor.state.ledger_time < pending.kept_until;
         let is_free = !self.is_job_running && !self.pending.as_ref().is_some_and(is_kept);
         if is_free {
@@ -69,12 +69,12 @@ impl Snapshots {
 
     /// Captures the state after a key change, which no replica skips. The change retires the
     /// signers of all snapshots, so an empty disk needs f + 1 peers that have the same one.
-    pub fn capture_key_change(&mut self, context: &Context, executor: &Executor) {
+    pub fn capture_key_change(&mut self, context: &Context, executor: &BlockExecutor) {
         let interval = context.genesis.parameters.snapshot_interval_us;
         self.capture_state(executor, executor.state.ledger_time.saturating_add(interval));
     }
 
-    fn capture_state(&mut self, executor: &Executor, kept_until: Micros) {
+    fn capture_state(&mut self, executor: &BlockExecutor, kept_until: Micros) {
         let height = executor.state.height;
         let mut collector = SignatureCollector::default();
         for (&signer, &signature) in

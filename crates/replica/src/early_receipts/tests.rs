@@ -7,7 +7,7 @@ use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
 use super::*;
-use crate::executor::{ExecutedBlock, Executor};
+use crate::executor::{BlockExecutor, ExecutedBlock};
 
 struct Members {
     cluster: TestCluster,
@@ -21,7 +21,7 @@ impl Members {
     fn new(protocol: ProtocolKind, get_author: impl Fn(ReplicaId) -> Author) -> Self {
         let cluster = TestCluster::new(7);
         let committee = &cluster.committee;
-        let mut executor = Executor::from_genesis(&cluster.genesis, committee.cluster_id);
+        let mut executor = BlockExecutor::from_genesis(&cluster.genesis, committee.cluster_id);
         let configuration = EpochConfiguration {
             protocol,
             has_early_receipts: true,

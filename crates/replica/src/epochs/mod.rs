@@ -256,12 +256,13 @@ mod tests {
     use wulan_types::{Digest, VoteKind};
 
     use super::*;
-    use crate::executor::Executor;
+    use crate::executor::BlockExecutor;
     use crate::{ReplicaConfig, Setup};
 
     /// Returns those of replica 0 at the genesis.
     pub(super) fn create_epochs(cluster: &TestCluster) -> (Epochs, Context) {
-        let state = Executor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
+        let state =
+            BlockExecutor::from_genesis(&cluster.genesis, cluster.committee.cluster_id).state;
         let context = Context::new(Setup {
             node_id: 0,
             bank: Some(wulan_types::BankId(0)),

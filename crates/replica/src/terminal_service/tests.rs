@@ -9,7 +9,7 @@ use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
 use crate::context::Context;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::queries::Read;
 use crate::terminal_service::{
     ReadUsage, ServiceInputs, ServiceLevel, Speculation, TerminalService,
@@ -23,14 +23,14 @@ const REPLAY_CONNECTIONS: std::ops::Range<ConnectionId> = 1..60;
 
 struct Fixture {
     cluster: TestCluster,
-    executor: Executor,
+    executor: BlockExecutor,
     mempool: Mempool,
     context: Context,
     terminal_service: TerminalService,
     certified_height: Height,
 }
 
-fn create_inputs(executor: &Executor, certified_height: Height) -> ServiceInputs<'_> {
+fn create_inputs(executor: &BlockExecutor, certified_height: Height) -> ServiceInputs<'_> {
     ServiceInputs {
         ledger: &executor.ledger,
         committed_height: executor.state.height,
@@ -53,7 +53,7 @@ impl Fixture {
             foreign_bank_requests_per_s: 16,
             ..ReplicaConfig::default()
         };
-        let executor = Executor::from_genesis(&genesis, cluster.committee.cluster_id);
+        let executor = BlockExecutor::from_genesis(&genesis, cluster.committee.cluster_id);
         let mut mempool = Mempool::new(keyring.clone(), config.mempool.clone(), &[]);
         mempool.set_producing(0, true);
         let mut context = Context::new(Setup {

@@ -16,7 +16,7 @@ use super::stored_chunks::StoredChunks;
 use super::tags::{FetchKind, FetchTag, Piece};
 use crate::certifier::Certifier;
 use crate::context::Context;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::job::Task;
 use crate::{TransferRequest, TransferResponse};
 
@@ -95,7 +95,7 @@ impl SnapshotFetch {
 
     /// Follows the replica's heights. Executed blocks whose certificates all peers have pruned
     /// become final only through a snapshot that covers them.
-    pub fn set_progress(&mut self, now: Micros, executor: &Executor, certifier: &Certifier) {
+    pub fn set_progress(&mut self, now: Micros, executor: &BlockExecutor, certifier: &Certifier) {
         self.is_stalled = now >= certifier.certified_at + STALL_TIMEOUT;
         self.executed_height = executor.state.height;
         self.known_height =
@@ -139,7 +139,12 @@ impl SnapshotFetch {
     }
 
     /// Asks for a snapshot above the own height, or for its chunks, or installs it.
-    pub fn advance_fetch(&mut self, context: &mut Context, executor: &Executor, may_install: bool) {
+    pub fn advance_fetch(
+        &mut self,
+        context: &mut Context,
+        executor: &BlockExecutor,
+        may_install: bool,
+    ) {
         let (now, known_height) = (context.now, self.known_height);
         self.fetch.take_if(|fetch| {
             let is_stalled =
@@ -229,7 +234,7 @@ impl SnapshotFetch {
     pub fn handle_certificate(
         &mut self,
         context: &mut Context,
-        executor: &Executor,
+        executor: &BlockExecutor,
         author: Author,
         response: TransferResponse,
     ) {
@@ -330,7 +335,7 @@ impl SnapshotFetch {
     pub fn handle_chunks_linked(
         &mut self,
         context: &mut Context,
-        executor: &Executor,
+        executor: &BlockExecutor,
         height: Height,
         missing: BTreeSet<u32>,
     ) {

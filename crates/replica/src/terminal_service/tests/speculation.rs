@@ -9,7 +9,7 @@ fn status_waits_for_the_commit_of_the_blocks_that_it_follows_from() {
         let mut fixture = Fixture::new();
         let Fixture { cluster, executor, context, terminal_service, .. } = &mut fixture;
         let lifetime = executor.ledger.get_reference_rules(BankId(0)).instant_lifetime_us;
-        let execute_block = |executor: &mut Executor, timestamp| {
+        let execute_block = |executor: &mut BlockExecutor, timestamp| {
             let parents = (0..).zip(executor.get_tentative_tips());
             let batches = parents.map(|(lane, parent)| {
                 Batch::sign(

@@ -29,7 +29,7 @@ use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::epochs::Epochs;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::handover::HandoverFetch;
 use crate::health::HealthMonitor;
 use crate::history::History;
@@ -67,7 +67,7 @@ pub struct Replica {
     membership: Membership,
     mempool: Mempool,
     epochs: Epochs,
-    executor: Executor,
+    executor: BlockExecutor,
     prefetcher: Prefetcher,
     key_index: KeyIndex,
     certifier: Certifier,
@@ -121,7 +121,7 @@ fn create_mempool(context: &Context, state: &ChainState) -> Mempool {
 }
 
 impl Replica {
-    fn new(setup: Setup, executor: Executor) -> Self {
+    fn new(setup: Setup, executor: BlockExecutor) -> Self {
         let (state, nonce, context) = (&executor.state, setup.nonce, Context::new(setup));
         let mut replica = Self {
             membership: Membership::new(nonce, context.get_committee().get_size()),
@@ -228,7 +228,7 @@ impl Replica {
                 }
                 Output::Code(task) => context.run_task(Task::Code(task)),
                 Output::Sealed(batch) => {
-                    let Executor { state, ledger, .. } = &self.executor;
+                    let BlockExecutor { state, ledger, .. } = &self.executor;
                     self.history.reporter.add_sealed_batch(&state.history, ledger, &batch);
                     self.membership.record_sealed_batch(&batch.header.value);
                     self.sealed_batches.push_back(SealedBatch {

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use crate::certifier::Certifier;
 use crate::epochs::ReceivedMessage;
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::handover::{handle_signature_request, serve_handover_blocks};
 use crate::idle::DeferredLookup;
 use crate::job::TaskResult;
@@ -30,7 +30,7 @@ const TERMINAL_TIME_INTERVAL: Micros = 500 * MILLISECOND;
 const MAX_REFERENCE_LAG: Micros = 1_000 * MILLISECOND;
 
 pub(super) fn create_service_inputs<'a>(
-    executor: &'a Executor,
+    executor: &'a BlockExecutor,
     certifier: &Certifier,
     service_level: ServiceLevel,
 ) -> ServiceInputs<'a> {

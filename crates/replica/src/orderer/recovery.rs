@@ -7,7 +7,7 @@ use wulan_ledger::StoredReferences;
 use wulan_storage::Store;
 use wulan_types::{Batch, BatchId, Block, Micros, Record, SnapshotCertificate};
 
-use crate::executor::Executor;
+use crate::executor::BlockExecutor;
 use crate::snapshot_chunks::{LoadError, load_snapshot};
 use crate::{Action, Event, Replica, Setup};
 
@@ -45,7 +45,7 @@ impl<'a> Recovery<'a> {
         };
         let is_damaged = error.is_some();
         let executor = loaded.unwrap_or_else(|| {
-            Executor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
+            BlockExecutor::from_genesis(&setup.genesis, setup.keyring.committee.cluster_id)
         });
         let mut replica = Replica::new(setup, executor);
         crate::witnessed_votes::restore_votes(&mut replica.context, &store.read_votes());

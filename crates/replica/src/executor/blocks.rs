@@ -66,7 +66,7 @@ pub(crate) struct ExecutedBlock {
     pub logged_request_count: u64,
 }
 
-pub(crate) struct Executor {
+pub(crate) struct BlockExecutor {
     pub ledger: Ledger,
     /// An id commits to its batch's requests.
     pub prefetched_batches: BTreeMap<BatchId, PrefetchedBatch>,
@@ -77,7 +77,7 @@ pub(crate) struct Executor {
     tentative_blocks: VecDeque<TentativeBlock>,
 }
 
-impl Executor {
+impl BlockExecutor {
     pub fn new(ledger: Ledger, state: ChainState) -> Self {
         Self {
             ledger,

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use crate::certifier::Certifier;
 use crate::early_receipts::list_signers;
-use crate::executor::{ExecutedBlock, Executor};
+use crate::executor::{BlockExecutor, ExecutedBlock};
 use crate::job::Task;
 use crate::snapshot_chunks::DAMAGED_PAGE_MESSAGE;
 use crate::{Action, PeerMessage, Replica};
@@ -368,7 +368,7 @@ impl Replica {
     pub(super) fn install_snapshot(
         &mut self,
         certificate: Arc<SnapshotCertificate>,
-        executor: Executor,
+        executor: BlockExecutor,
     ) {
         self.snapshots.handle_committed(certificate.clone());
         let (now, height) = (self.context.now, executor.state.height);

@@ -1,0 +1,5 @@
+//! The execution of blocks.
+
+mod blocks;
+
+pub(crate) use self::blocks::{BlockExecutor, ExecutedBlock};
