@@ -32,6 +32,7 @@ pub use ingress::{AdmissionState, compute_excess_rate};
 pub use inputs::Inputs;
 pub use mempool::Mempool;
 pub use message::{DeliveryTag, FetchRange, LaneStatus, Message, MessageKind};
+pub use request_index::compute_fingerprint;
 pub use timing::TickState;
 
 /// The state of one lane after the replica's executed prefix.

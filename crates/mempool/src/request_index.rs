@@ -1,55 +1,39 @@
-//! Finds a request in the pending batches. The index is built only when a retry asks.
+//! Finds the pending batches that are sure to spread, so that a retry of their requests only has to wait.
 
-use foldhash::HashMap;
-use wulan_types::{CompactRequest, ReplicaId, Request};
+use std::sync::Arc;
+
+use wulan_types::{Batch, CompactRequest, ReplicaId};
 
 use crate::lane::{Lane, get_tip_range};
-
-/// Stale entries are removed once they outnumber the pending requests by this much.
-const STALE_ENTRY_SLACK: usize = 4096;
 
 /// Returns 64 bits of the digest. A false match costs one retry, so that is enough.
 pub fn compute_fingerprint(request: &CompactRequest) -> u64 {
     request.digest.0.first_chunk().copied().map_or(0, u64::from_le_bytes)
 }
 
-pub struct RequestIndex {
-    locations: HashMap<u64, (ReplicaId, u64)>,
-    indexed_positions: Vec<u64>,
-}
+/// The highest position of each lane that was listed.
+pub struct SpreadingCursor(Vec<u64>);
 
-impl RequestIndex {
+impl SpreadingCursor {
     pub fn new(lane_count: usize) -> Self {
-        Self { locations: HashMap::default(), indexed_positions: vec![0; lane_count] }
+        Self(vec![0; lane_count])
     }
 
-    /// Returns whether an acked pending batch that is sure to spread holds `request`.
-    pub fn contains_request(
-        &mut self,
-        lanes: &[Lane],
-        own_id: ReplicaId,
-        request: &Request,
-    ) -> bool {
-        let is_pending = |&(lane, position): &(ReplicaId, u64)| {
-            position > lanes[usize::from(lane)].executed.position
-        };
-        let pending_count: usize = lanes.iter().map(|lane| lane.pending_request_count).sum();
-        if self.locations.len() > 2 * pending_count + STALE_ENTRY_SLACK {
-            self.locations.retain(|_, location| is_pending(location));
-        }
-        for (lane, indexed_position) in lanes.iter().zip(&mut self.indexed_positions) {
+    /// Returns those with requests that no earlier call has returned.
+    pub fn take_batches(&mut self, lanes: &[Lane], own_id: ReplicaId) -> Vec<Arc<Batch>> {
+        let mut batches = Vec::new();
+        for (lane, listed_position) in lanes.iter().zip(&mut self.0) {
             let new_batches =
-                lane.batches.range(get_tip_range(indexed_position.saturating_add(1), u64::MAX));
+                lane.batches.range(get_tip_range(listed_position.saturating_add(1), u64::MAX));
             // A lying owner could show a batch to this replica alone, to make it swallow retries.
             let spreading = new_batches.take_while(|(_, pending)| {
                 pending.is_acked && (pending.is_retrievable() || lane.owner == own_id)
             });
             for (tip, pending) in spreading {
-                let fingerprints = pending.batch.requests.iter().map(compute_fingerprint);
-                self.locations.extend(fingerprints.map(|key| (key, (lane.owner, tip.position))));
-                *indexed_position = tip.position;
+                batches.extend((!pending.batch.requests.is_empty()).then(|| pending.batch.clone()));
+                *listed_position = tip.position;
             }
         }
-        self.locations.get(&compute_fingerprint(request)).is_some_and(is_pending)
+        batches
     }
 }

@@ -112,6 +112,9 @@ impl Outputs {
                     self.roster = roster;
                 }
                 Action::Run(job) => self.jobs.submit_job(job),
+                Action::ToExecutor(_) | Action::ToOrderer(_) => {
+                    unreachable!("Replica routes these")
+                }
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)
                 }

@@ -11,10 +11,6 @@ use crate::context::Context;
 use crate::executor::ExecutedBlock;
 use crate::{HeightSignature, PeerMessage};
 
-/// Uncertified blocks stay in memory, so execution pauses at this many, or at these bytes of entries.
-/// Neither is a setting: whoever has certified as much as a key change's signer must reach its block.
-pub(crate) const MAX_UNCERTIFIED_BLOCKS: u64 = 256;
-const MAX_UNCERTIFIED_BYTES: usize = 256 << 20;
 /// How far above the executed height signatures are kept.
 const EARLY_HEIGHT_COUNT: u64 = 256;
 /// The most signatures in one retransmission.
@@ -55,7 +51,7 @@ impl SignatureCollector {
 
 struct UncertifiedBlock {
     executed: ExecutedBlock,
-    entry_bytes: usize,
+
     own_signature: Option<HeightSignature>,
     certificate: Option<BlockCertificate>,
 }
@@ -86,19 +82,12 @@ impl Certifier {
         }
     }
 
-    /// Returns whether another block may execute.
-    pub fn has_capacity(&self) -> bool {
-        let entry_bytes: usize = self.blocks.iter().map(|block| block.entry_bytes).sum();
-        (self.blocks.len() as u64) < MAX_UNCERTIFIED_BLOCKS && entry_bytes < MAX_UNCERTIFIED_BYTES
-    }
-
     pub fn add_block(&mut self, now: Micros, executed: ExecutedBlock, record_count: u64) {
         if self.blocks.is_empty() {
             self.sent_at = now;
         }
         self.unsigned.insert(executed.block.header.height, (record_count, executed.header_digest));
         self.blocks.push_back(UncertifiedBlock {
-            entry_bytes: executed.block.estimate_entry_bytes(),
             executed,
             own_signature: None,
             certificate: None,

@@ -1,4 +1,4 @@
-//! What all parts of a replica share, and the rule that a promise waits for its record's sync.
+//! What all parts of the orderer share, and the rule that a promise waits for its record's sync.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -10,9 +10,9 @@ use wulan_types::{
 };
 
 use crate::early_receipts::EarlyReceipts;
+use crate::executor::Input;
 use crate::job::Task;
 use crate::peers::Peers;
-use crate::queries::SearchCache;
 use crate::tick::{MAX_TICK_INTERVAL, TickController, compute_block_interval};
 use crate::transfer::FetchScheduler;
 use crate::transfer::spare_capacity::{LoadMeter, compute_spare_rate, is_busy};
@@ -35,8 +35,9 @@ pub(crate) struct Context {
     pub fetches: FetchScheduler,
     /// The absent blocks that no peer supplies.
     pub unavailable_heights: rangemap::RangeInclusiveSet<Height>,
-    pub search_cache: SearchCache,
     pub actions: Vec<Action>,
+    /// They become actions at the end of a poll.
+    pub executor_inputs: Vec<Input>,
     /// Once this is set, the replica sends and writes nothing more.
     pub stop_reason: Option<String>,
     pub load_meter: LoadMeter,
@@ -79,8 +80,8 @@ impl Context {
             peers: Peers::new(replica_count),
             fetches: FetchScheduler::new(replica_count),
             unavailable_heights: Default::default(),
-            search_cache: SearchCache::default(),
             actions: Vec::new(),
+            executor_inputs: Vec::new(),
             stop_reason: None,
             load_meter: LoadMeter::default(),
             load_permille: 0,
@@ -227,6 +228,10 @@ impl Context {
         } else {
             self.deferred_messages.push((record_count, to, message));
         }
+    }
+
+    pub fn send_input(&mut self, input: Input) {
+        self.executor_inputs.push(input);
     }
 
     pub fn send_reply(&mut self, connection: ConnectionId, message: ServerMessage) {

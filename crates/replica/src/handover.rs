@@ -19,9 +19,10 @@ use wulan_types::{
 };
 
 use crate::PeerMessage;
-use crate::certifier::{Certifier, MAX_UNCERTIFIED_BLOCKS};
+use crate::certifier::Certifier;
 use crate::context::Context;
 use crate::epochs::Epochs;
+use crate::executor::MAX_UNCERTIFIED_BLOCKS;
 use crate::job::Task;
 use crate::peers::PEER_DEMAND_INTERVAL;
 use crate::signature_request::SignatureRequest;

@@ -3,22 +3,20 @@
 //! An idle replica instead sends signed readings of its clock, which nobody stores. The first batch
 //! after a pause carries them, and so executes at the current ledger time. See `journal/idle.md`.
 
-use std::collections::VecDeque;
-
 use wulan_mempool::Mempool;
 use wulan_types::{
     Block, ClockReading, Control, Digest, Entry, IntervalLimit, MILLISECOND, Micros, Operation,
-    Query, Recipients, Refusal, ReplicaId, SECOND, Signed, Threshold,
+    Recipients, Refusal, ReplicaId, SECOND, Signed, Threshold,
 };
 
+use crate::PeerMessage;
 use crate::chain::ChainState;
 use crate::context::Context;
-use crate::{ConnectionId, PeerMessage};
 
 /// Bounds how far a block's ledger time is behind: by the age of a reading, and by one interval.
 const READING_INTERVAL: Micros = 500 * MILLISECOND;
 /// Work that takes longer than this ends idleness, so that health checks and heartbeats resume.
-const STALL_TIMEOUT: Micros = 2 * SECOND;
+pub(crate) const STALL_TIMEOUT: Micros = 2 * SECOND;
 /// This many requests in one second end idleness, so that the learner measures again.
 const BUSY_REQUEST_COUNT: usize = 5;
 pub(crate) const MAX_CLOCK_DRIFT: u64 = SECOND;
@@ -31,27 +29,20 @@ const MAX_REQUEST_DELAY: Micros = SECOND;
 const MAX_BLOCK_GAP: Micros = 250 * MILLISECOND;
 /// Idleness ends this long before a reservation times out or the calendar closes a day.
 pub(crate) const EVENT_LEAD: Micros = SECOND;
-const MAX_DEFERRED_LOOKUPS: usize = 1_024;
 
-/// Returns whether an idle peer's lane may hold `ledger_time` in the past. A block may then refuse
-/// a request whose clock is right, so the terminal service orders it again instead of passing that on.
-pub(crate) fn is_behind_idle_peer(context: &Context, ledger_time: Micros) -> bool {
+pub(crate) fn has_idle_peer(context: &Context) -> bool {
     let is_idle = |id| context.is_peer_live(id) && context.peers.get_peer(id).progress.is_idle;
-    context.get_unix_time().saturating_sub(ledger_time) > MAX_TIME_LAG
-        && context.keyring.get_peers().any(is_idle)
+    context.keyring.get_peers().any(is_idle)
+}
+
+/// Returns whether `ledger_time` is so old that a block may refuse a request whose clock is right.
+/// If an idle peer's lane may be the cause, the terminal service orders the request again.
+pub(crate) fn is_ledger_time_old(unix_time: Micros, ledger_time: Micros) -> bool {
+    unix_time.saturating_sub(ledger_time) > MAX_TIME_LAG
 }
 
 fn find_lag_target(state: &ChainState, clock_time: Micros) -> Option<Micros> {
     state.clocks.find_lag_target(state.ledger_time, clock_time)
-}
-
-/// A query about a request or a period that has expired by the clock, but not yet by ledger time.
-pub(crate) struct DeferredLookup {
-    pub connection: ConnectionId,
-    pub digest: Digest,
-    pub query: Query,
-    pub expires_at: Micros,
-    pub received_at: Micros,
 }
 
 /// What a replica knows at one check.
@@ -89,7 +80,6 @@ pub(crate) struct IdleDetector {
     readings: Vec<(Option<Signed<ClockReading>>, IntervalLimit)>,
     send_limit: IntervalLimit,
     submit_limit: IntervalLimit,
-    lookups: VecDeque<DeferredLookup>,
 }
 
 impl IdleDetector {
@@ -192,6 +182,7 @@ impl IdleDetector {
         context: &Context,
         mempool: &mut Mempool,
         state: &ChainState,
+        has_deferred_lookups: bool,
     ) {
         mempool.update_inputs(|inputs| {
             inputs.are_requests_paused = self.is_ledger_time_stale(context, state)
@@ -200,7 +191,7 @@ impl IdleDetector {
         // Each queued batch lowers its lane again, so one control must raise all such lanes.
         let is_repeated = !self.is_idle && lag_target.is_some() && !self.is_in_outage(context.now);
         let interval = if is_repeated { READING_INTERVAL / 2 } else { READING_INTERVAL };
-        if (mempool.has_queued_requests() || !self.lookups.is_empty())
+        if (mempool.has_queued_requests() || has_deferred_lookups)
             && (!self.is_idle || context.now > self.advanced_at + READING_INTERVAL)
             && self.submit_limit.try_pass(context.now, interval)
         {
@@ -222,7 +213,7 @@ impl IdleDetector {
     /// Returns whether a request that is sealed now could get the ledger time from before an
     /// outage. The first cuts after one may hold new batches of too few lanes to move the median.
     pub fn is_ledger_time_stale(&self, context: &Context, state: &ChainState) -> bool {
-        context.get_unix_time().saturating_sub(state.ledger_time) > MAX_TIME_LAG
+        is_ledger_time_old(context.get_unix_time(), state.ledger_time)
             && (self.is_in_outage(context.now) || self.remaining_delay_us > 0)
     }
 
@@ -272,7 +263,9 @@ impl IdleDetector {
             mempool.request_heartbeat(now, 0);
         }
         // The block's lanes had too few readings, or left them out.
-        if is_behind_idle_peer(context, block.header.ledger_time) {
+        if is_ledger_time_old(context.get_unix_time(), block.header.ledger_time)
+            && has_idle_peer(context)
+        {
             refusals.retain(|&(_, reason)| !matches!(reason, Refusal::TooEarly | Refusal::Busy));
         }
         if self.get_idle_duration() > MAX_TIME_LAG {
@@ -280,25 +273,8 @@ impl IdleDetector {
         }
     }
 
-    /// Holds `lookup` until ledger time has caught up. Returns it if it is to be answered now.
-    pub fn defer_lookup(
-        &mut self,
-        context: &Context,
-        lookup: DeferredLookup,
-    ) -> Option<DeferredLookup> {
-        if self.get_idle_duration() == 0
-            || self.lookups.len() >= MAX_DEFERRED_LOOKUPS
-            || !(self.certified_time..context.get_unix_time()).contains(&lookup.expires_at)
-        {
-            return Some(lookup);
-        }
-        self.lookups.push_back(lookup);
-        None
-    }
-
-    pub fn take_due_lookup(&mut self, now: Micros) -> Option<DeferredLookup> {
-        self.lookups.pop_front_if(|lookup| {
-            self.certified_time > lookup.expires_at || now > lookup.received_at + STALL_TIMEOUT
-        })
+    /// Returns the certified ledger time if it is behind only because nothing needed a block.
+    pub fn find_idle_ledger_time(&self) -> Option<Micros> {
+        (self.get_idle_duration() > 0).then_some(self.certified_time)
     }
 }

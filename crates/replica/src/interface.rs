@@ -8,8 +8,10 @@ use wulan_types::{
     Keyring, Micros, NodeId, Query, Recipients, Record, ReplicaId, Report, Request, ServerMessage,
 };
 
+use crate::job::TaskResult;
 use crate::{
-    AdmissionState, ConnectionId, Job, JobResult, PeerMessage, ReplicaConfig, ReplicaStatus,
+    AdmissionState, ConnectionId, ExecutorInput, ExecutorOutput, Job, JobResult, PeerMessage,
+    ReplicaConfig, ReplicaStatus,
 };
 
 /// What a replica needs besides its disk.
@@ -66,6 +68,19 @@ pub enum Event {
         requests: Vec<Request>,
     },
     JobFinished(JobResult),
+    FromOrderer(ExecutorInput),
+    FromExecutor(ExecutorOutput),
+}
+
+impl Event {
+    /// Returns whether the executor handles this event. The orderer handles all others.
+    pub fn is_for_executor(&self) -> bool {
+        match self {
+            Self::Request { .. } | Self::Query { .. } | Self::FromOrderer(_) => true,
+            Self::JobFinished(result) => matches!(result.0, TaskResult::ForExecutor(_)),
+            _ => false,
+        }
+    }
 }
 
 /// An output.
@@ -116,6 +131,10 @@ pub enum Action {
     SetRoster(Arc<crate::Roster>),
     /// Work for a background thread.
     Run(Job),
+    /// Becomes [`Event::FromOrderer`], through an [`crate::ExecutorQueue`].
+    ToExecutor(ExecutorInput),
+    /// Becomes [`Event::FromExecutor`].
+    ToOrderer(ExecutorOutput),
     /// The replica cannot continue, for this reason. The driver ends the process.
     Stop(String),
 }
@@ -131,7 +150,7 @@ pub struct Tick {
     pub is_open: bool,
 }
 
-/// A replica as its driver sees it. `now` is monotonic.
+/// An orderer, or a whole replica, as its driver sees it. `now` is monotonic.
 pub trait Core: Send {
     fn handle_event(&mut self, now: Micros, event: Event);
 
@@ -144,6 +163,29 @@ pub trait Core: Send {
     fn get_tick(&self) -> Tick;
 
     fn get_status(&self, now: Micros) -> ReplicaStatus;
+}
+
+/// An executor as its driver sees it. `now` is the orderer's clock.
+///
+/// An iteration sets the clock's offset, handles the events, polls, and executes a block. The only
+/// actions are messages to the orderer, replies to terminals, and jobs.
+pub trait ExecutorCore: Send {
+    /// Takes Unix time minus `now`, measured after the arrival of the next events.
+    fn set_clock_offset(&mut self, offset_us: i64);
+
+    fn handle_event(&mut self, now: Micros, event: Event);
+
+    /// Does the short work, whose actions need not wait for [`Self::execute_block`].
+    fn poll(&mut self, now: Micros) -> Vec<Action>;
+
+    /// Executes or commits at most one block.
+    fn execute_block(&mut self, now: Micros) -> Vec<Action>;
+
+    /// Returns when the next iteration is due if no event arrives.
+    fn get_deadline(&self) -> Micros;
+
+    /// Returns how many requests have executed, including those that were undone.
+    fn get_executed_request_count(&self) -> u64;
 }
 
 /// Lets the lab alter what a replica is about to sign. `None` withholds it.

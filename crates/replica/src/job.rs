@@ -75,13 +75,17 @@ pub(crate) enum Task {
     MarkChainAsAbandoned,
 }
 
-pub(crate) enum TaskResult {
+pub(crate) enum ExecutorResult {
     Read(ReadUsage, ReadOutcome),
-    Served { peer: NodeId, id: u64, response: TransferResponse, byte_count: usize },
     CheckpointWritten,
-    VotesWritten,
     ReferencesPrefetched(Vec<(wulan_types::BatchId, PrefetchedBatch)>, ReferenceExtents),
     ReferencesRead(Height, Option<ReferenceExtents>),
+}
+
+pub(crate) enum TaskResult {
+    ForExecutor(ExecutorResult),
+    Served { peer: NodeId, id: u64, response: TransferResponse, byte_count: usize },
+    VotesWritten,
     SnapshotWritten(SnapshotManifest, Vec<ReferenceEviction>),
     SnapshotCommitted(Arc<SnapshotCertificate>),
     ChunkStored { peer: ReplicaId, height: Height, index: u32, is_valid: bool },
@@ -142,7 +146,7 @@ impl Job {
         Ok(JobResult(match self.0 {
             Task::Read(read, keyring) => {
                 let (usage, outcome) = read.run_job(store, clock, &keyring);
-                TaskResult::Read(usage, outcome)
+                TaskResult::ForExecutor(ExecutorResult::Read(usage, outcome))
             }
             Task::History(task, keyring) => {
                 TaskResult::History(task.run_task(store, &keyring)?.into())
@@ -167,7 +171,7 @@ impl Job {
             }
             Task::WriteCheckpoint(checkpoint) => {
                 store.write_checkpoint(checkpoint.height, &mut checkpoint.iterate_pages());
-                TaskResult::CheckpointWritten
+                TaskResult::ForExecutor(ExecutorResult::CheckpointWritten)
             }
             Task::WriteVotes(bytes) => {
                 store.write_votes(&bytes);
@@ -178,14 +182,17 @@ impl Job {
                 let (results, extents) =
                     prefetch.look_up_batches(requests, |ranges| store.read_chunk_ranges(ranges));
                 let ids = batches.iter().map(|batch| batch.id);
-                TaskResult::ReferencesPrefetched(ids.zip(results).collect(), extents)
+                TaskResult::ForExecutor(ExecutorResult::ReferencesPrefetched(
+                    ids.zip(results).collect(),
+                    extents,
+                ))
             }
             Task::ReadReferences(height, reads) => {
                 let extents = reads.load_extents(|ranges| store.read_chunk_ranges(ranges));
                 if extents.is_none() {
                     store.report_chunk_damage();
                 }
-                TaskResult::ReferencesRead(height, extents)
+                TaskResult::ForExecutor(ExecutorResult::ReferencesRead(height, extents))
             }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(
                 draft.write_chunks(store)?,

@@ -4,57 +4,57 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use wulan_ledger::Ledger;
-use wulan_types::{Batch, BatchId, Recipients, append_varint};
+use foldhash::HashMap;
+use wulan_types::{BankId, Batch, BatchId, PublicKey, Recipients, append_varint};
 
 use crate::context::Context;
+use crate::executor::NewKeys;
 use crate::{Action, PeerMessage};
 
 #[derive(Default)]
 pub(crate) struct KeyIndex {
-    /// The number of keys that the driver can decode.
-    key_count: u32,
+    /// The row and the bank of each committed key. The driver can decode those rows.
+    keys: HashMap<PublicKey, (u32, BankId)>,
     /// The batch that was sent last, with its rows and the highest of them. Its forms share them.
     latest_batch: Option<BatchId>,
     latest_rows: Option<(Bytes, u32)>,
 }
 
-fn find_rows(ledger: &Ledger, batch: &Batch) -> Option<(Bytes, u32)> {
-    let (view, mut rows, mut max_row) = (ledger.view_committed(), Vec::new(), 0);
-    for key in batch.list_terminals() {
-        let row = view.find_key_row(&key)?;
-        append_varint(&mut rows, row);
-        max_row = max_row.max(row);
-    }
-    Some((rows.into(), max_row))
-}
-
 impl KeyIndex {
     pub fn get_key_count(&self) -> u32 {
-        self.key_count
+        self.keys.len() as u32
     }
 
-    /// Passes newly committed keys to the driver.
-    pub fn publish_keys(&mut self, context: &mut Context, ledger: &Ledger) {
-        if let Some((key_count, table)) = ledger.view_committed().share_keys(self.key_count) {
-            self.key_count = key_count;
-            context.actions.push(Action::SetKeyTable(table));
+    /// Returns the bank of `key`, also after its revocation.
+    pub fn find_owner(&self, key: &PublicKey) -> Option<BankId> {
+        self.keys.get(key).map(|&(_, bank)| bank)
+    }
+
+    /// Also passes the keys to the driver.
+    pub fn add_keys(&mut self, context: &mut Context, NewKeys { table, keys }: NewKeys) {
+        let rows = keys.into_iter().zip(self.get_key_count()..);
+        self.keys.extend(rows.map(|((key, bank), row)| (key, (row, bank))));
+        context.actions.push(Action::SetKeyTable(table));
+    }
+
+    /// Returns the encoded rows of the terminals of `batch`, and the highest of them.
+    fn find_rows(&self, batch: &Batch) -> Option<(Bytes, u32)> {
+        let (mut rows, mut max_row) = (Vec::new(), 0);
+        for key in batch.list_terminals() {
+            // A rollback could give an uncommitted row to another key.
+            let committed = self.keys.get(&key);
+            wulan_types::mark_coverage("uncommitted_key_row_is_not_sent", committed.is_none());
+            let &(row, _) = committed?;
+            append_varint(&mut rows, row);
+            max_row = max_row.max(row);
         }
+        Some((rows.into(), max_row))
     }
 
-    pub fn send_batch(
-        &mut self,
-        context: &mut Context,
-        ledger: &Ledger,
-        to: Recipients,
-        batch: Arc<Batch>,
-    ) {
+    pub fn send_batch(&mut self, context: &mut Context, to: Recipients, batch: Arc<Batch>) {
         if self.latest_batch.replace(batch.id) != Some(batch.id) {
             let is_own = batch.id.lane == context.keyring.own_id;
-            self.latest_rows = is_own.then(|| find_rows(ledger, &batch)).flatten();
-            // A rollback could give an uncommitted row to another key.
-            let uncommitted = self.latest_rows.take_if(|(_, max_row)| *max_row >= self.key_count);
-            wulan_types::mark_coverage("uncommitted_key_row_is_not_sent", uncommitted.is_some());
+            self.latest_rows = is_own.then(|| self.find_rows(&batch)).flatten();
         }
         let rows = self.latest_rows.as_ref().filter(|&&(_, max_row)| {
             let mut peers =

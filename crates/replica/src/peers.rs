@@ -36,6 +36,8 @@ pub(crate) struct Peer {
     pub archive_claim: (rangemap::RangeInclusiveSet<Height>, Micros),
     pub handshake_limit: IntervalLimit,
     pub sample_limit: IntervalLimit,
+    /// The request of a declined forward that is under verification.
+    pub sampled_request: Option<wulan_types::Digest>,
     pub resume_limit: IntervalLimit,
     pub rejoin_limit: IntervalLimit,
     pub evidence_limit: IntervalLimit,

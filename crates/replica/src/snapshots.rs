@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use wulan_ledger::LedgerSnapshot;
 use wulan_types::{
     BlockCertificate, Digest, Height, Micros, Recipients, ReplicaId, SECOND, Signable,
     SnapshotCertificate, SnapshotManifest,
 };
 
 use crate::certifier::SignatureCollector;
+use crate::chain::ChainState;
 use crate::context::Context;
-use crate::executor::BlockExecutor;
 use crate::job::Task;
 use crate::snapshot_chunks::SnapshotDraft;
 use crate::{HeightSignature, PeerMessage};
@@ -50,42 +51,38 @@ impl Snapshots {
         self.committed.as_ref().map_or(0, |certificate| certificate.manifest.height)
     }
 
-    /// Starts a snapshot of `executor`, which is at an epoch boundary, unless another has priority.
-    pub fn start_snapshot(&mut self, context: &mut Context, executor: &BlockExecutor) {
-        if self.capture_due_state(executor) {
-            self.write_snapshot(context);
-        }
-    }
-
-    /// Captures what `start_snapshot` would write. Returns false if another snapshot has priority.
-    pub fn capture_due_state(&mut self, executor: &BlockExecutor) -> bool {
-        let is_kept = |pending: &PendingSnapshot| executor.state.ledger_time < pending.kept_until;
+    /// Keeps the state at an epoch boundary for [`Self::write_snapshot`]. Returns false if another
+    /// snapshot has priority.
+    pub fn capture_due_state(&mut self, state: &ChainState, ledger: LedgerSnapshot) -> bool {
+        let is_kept = |pending: &PendingSnapshot| state.ledger_time < pending.kept_until;
         let is_free = !self.is_job_running && !self.pending.as_ref().is_some_and(is_kept);
         if is_free {
-            self.capture_state(executor, 0);
+            self.capture_state(state, ledger, 0);
         }
         is_free
     }
 
     /// Captures the state after a key change, which no replica skips. The change retires the
     /// signers of all snapshots, so an empty disk needs f + 1 peers that have the same one.
-    pub fn capture_key_change(&mut self, context: &Context, executor: &BlockExecutor) {
+    pub fn capture_key_change(
+        &mut self,
+        context: &Context,
+        state: &ChainState,
+        ledger: LedgerSnapshot,
+    ) {
         let interval = context.genesis.parameters.snapshot_interval_us;
-        self.capture_state(executor, executor.state.ledger_time.saturating_add(interval));
+        self.capture_state(state, ledger, state.ledger_time.saturating_add(interval));
     }
 
-    fn capture_state(&mut self, executor: &BlockExecutor, kept_until: Micros) {
-        let height = executor.state.height;
+    fn capture_state(&mut self, state: &ChainState, ledger: LedgerSnapshot, kept_until: Micros) {
+        let height = state.height;
         let mut collector = SignatureCollector::default();
         for (&signer, &signature) in
             self.latest_signatures.iter().filter(|(_, signature)| signature.height == height)
         {
             collector.add_signature(signer, signature);
         }
-        let draft = SnapshotDraft {
-            state: executor.state.clone(),
-            ledger: executor.ledger.create_snapshot(),
-        };
+        let draft = SnapshotDraft { state: state.clone(), ledger };
         self.pending = Some(PendingSnapshot {
             height,
             kept_until,

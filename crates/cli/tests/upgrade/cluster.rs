@@ -535,6 +535,7 @@ impl Cluster {
                     .store_history(&history)
                     .unwrap();
             }
+            Action::ToExecutor(_) | Action::ToOrderer(_) => unreachable!("Replica routes these"),
             Action::Stop(reason) => panic!("replica {bank} stopped: {reason}"),
         }
     }

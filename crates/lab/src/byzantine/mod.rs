@@ -61,10 +61,10 @@ impl ByzantineReplica {
         flood_rate: FloodRate,
         seed: u64,
     ) -> Self {
-        let keyring = replica.get_keyring().clone();
+        let keyring = replica.orderer.get_keyring().clone();
         let hooks = ByzantineHooks::new(keyring.clone(), faults.clone());
         let latest_tips = hooks.latest_tips.clone();
-        replica.set_hooks(Box::new(hooks));
+        replica.orderer.set_hooks(Box::new(hooks));
         Self {
             replica,
             latest_tips,
@@ -89,14 +89,14 @@ impl Core for ByzantineReplica {
         if attacker.has_fault(FaultKind::SkipAdmission)
             && let Event::Request { request, .. } = &event
         {
-            self.replica.submit_unchecked_request(now, request.clone());
+            self.replica.orderer.submit_unchecked_request(now, request.clone());
         }
         if attacker.has_fault(FaultKind::WithholdFullForms)
             && let Event::Request { request, .. } = &event
             && let Some(request) =
                 self.shard_withholder.create_inconsistent_request(attacker, request)
         {
-            self.replica.submit_unchecked_request(now, request);
+            self.replica.orderer.submit_unchecked_request(now, request);
         }
         if let Event::Peer { message, .. } = &event {
             if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {

@@ -201,6 +201,7 @@ fn perform_action(
             .for_each(|own| own.committee = committee.clone()),
         Action::SetRoster(_) | Action::AssignBank { .. } | Action::AssignConnection { .. } => {}
         Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
+        Action::ToExecutor(_) | Action::ToOrderer(_) => unreachable!("Replica routes these"),
         Action::Run(job) => {
             let cpu = &mut world.machines[index].cpu;
             let delay = if let Some(request_count) = job.get_coded_request_count() {

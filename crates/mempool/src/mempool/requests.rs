@@ -73,13 +73,8 @@ impl Mempool {
         self.ingress.has_recently_queued(self.context.now)
     }
 
-    /// Returns whether `request` is in an acked pending batch, so that a retry only has to wait.
-    /// A false result is no proof of absence.
-    pub fn holds_request(&self, request: &Request) -> bool {
-        self.request_index.borrow_mut().contains_request(
-            &self.lanes,
-            self.context.keyring.own_id,
-            request,
-        )
+    /// Returns each acked pending batch with requests once, when it is sure to spread.
+    pub fn take_spreading_batches(&mut self) -> Vec<std::sync::Arc<wulan_types::Batch>> {
+        self.spreading_cursor.take_batches(&self.lanes, self.context.keyring.own_id)
     }
 }

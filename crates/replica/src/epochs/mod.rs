@@ -195,6 +195,13 @@ impl Epochs {
         Some(&self.instances.get(&epoch)?.configuration)
     }
 
+    /// Returns whether `cut` is known to end `epoch` if it executes at `slot`.
+    pub fn is_last_cut(&self, epoch: Epoch, slot: Slot, cut: &Cut) -> bool {
+        let is_last_slot = |instance: &Instance| slot >= instance.slots.get_last_slot();
+        (cut.closes_epoch && epoch < self.latest_epoch)
+            || self.instances.get(&epoch).is_some_and(is_last_slot)
+    }
+
     pub fn get_speculative_cut(&self, epoch: Epoch, slot: Slot) -> Option<Arc<Cut>> {
         self.instances.get(&epoch)?.slots.get_speculation(slot).cloned()
     }

@@ -26,12 +26,22 @@ impl FetchAllowances {
             let transfers = batch.requests.iter().filter_map(|own| own.operation.get_transfer());
             for (from, to, _) in transfers {
                 for bank in [from.bank, to.bank] {
-                    // A rejected transfer may name any bank, but there are only 2^16 ids.
-                    let allowance = self.0.entry(bank).or_default();
-                    *allowance = MAX_ALLOWANCE_BYTES.min(*allowance + byte_count);
+                    self.raise_allowance(bank, byte_count);
                 }
             }
         }
+    }
+
+    pub fn add_allowances(&mut self, earned: Self) {
+        for (bank, byte_count) in earned.0 {
+            self.raise_allowance(bank, byte_count);
+        }
+    }
+
+    fn raise_allowance(&mut self, bank: BankId, byte_count: usize) {
+        // A rejected transfer may name any bank, but there are only 2^16 ids.
+        let allowance = self.0.entry(bank).or_default();
+        *allowance = MAX_ALLOWANCE_BYTES.min(*allowance + byte_count);
     }
 
     /// Charges `missing` to the allowance of `bank`, if that suffices. Returns the fetch's policy.

@@ -1,6 +1,7 @@
 //! What a replica does with blocks after their execution. Execution waits for none of it.
 //! See `docs/history.md`.
 
+mod collector;
 mod fetch_allowances;
 mod jobs;
 mod party_requests;
@@ -15,16 +16,12 @@ mod state;
 mod survey;
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
-use wulan_types::{
-    BankId, Batch, Block, Height, IntervalLimit, MILLISECOND, Micros, ReplicaId, ReplicaSet,
-    Request, Threshold,
-};
+use wulan_types::{BankId, Height, IntervalLimit, MILLISECOND, Micros, ReplicaSet, Threshold};
 
+pub(crate) use self::collector::{BlockPayloads, PayloadCollector};
 use self::fetch_allowances::FetchAllowances;
 pub(crate) use self::jobs::{HistoryResult, HistoryTask};
-use self::party_requests::PartyRequests;
 use self::recent::RecentBlocks;
 use self::remittances::RemittanceCache;
 use self::repair::Repair;
@@ -49,7 +46,7 @@ pub(crate) enum FetchPurpose {
 #[derive(Default)]
 pub(crate) struct History {
     recent_blocks: RecentBlocks,
-    party_requests: PartyRequests,
+
     cache: RemittanceCache,
     allowances: FetchAllowances,
     pub repair: Repair,
@@ -69,34 +66,9 @@ impl History {
         &self.recent_blocks
     }
 
-    /// Keeps a terminal's request until it executes.
-    pub fn add_submitted_request(&mut self, request: &Request) {
-        self.party_requests.add_submitted_request(request.clone());
-    }
-
-    /// Does the same for the requests that `owner` has sent beside its batch at `position`.
-    pub fn add_party_copies(
-        &mut self,
-        context: &Context,
-        owner: ReplicaId,
-        position: u64,
-        requests: Vec<Request>,
-    ) {
-        // A lane's window holds the whole requests of its pending batches.
-        let max_bytes =
-            context.config.mempool.cluster_window_bytes / context.get_committee().get_size();
-        self.party_requests.add_copies(owner, position, requests, max_bytes);
-    }
-
-    pub fn add_block(&mut self, context: &Context, block: &Arc<Block>, batches: Vec<Arc<Batch>>) {
-        let requests = context
-            .own_bank
-            .map(|bank| self.party_requests.take_requests(&batches, bank))
-            .unwrap_or_default();
-        if batches.iter().any(|batch| batch.is_coded()) {
-            self.allowances.add_batches(&batches);
-            self.recent_blocks.add_block(context.now, block.clone(), batches, requests);
-        }
+    pub fn add_block(&mut self, now: Micros, payloads: BlockPayloads) {
+        self.allowances.add_allowances(payloads.allowances);
+        self.recent_blocks.add_shared_block(now, payloads.recent_block);
     }
 
     /// Fetches the remittances that a query's answer lacks, and then replies.
@@ -146,7 +118,7 @@ impl History {
     ) {
         let now = context.now;
         self.poll_at = now + POLL_INTERVAL;
-        self.party_requests.expire_requests(now);
+
         self.recent_blocks.expire_blocks(now);
         for fetch in self.fetcher.advance_fetches(context) {
             if let FetchPurpose::Cache { byte_count } = fetch.tag {

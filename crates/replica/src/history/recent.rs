@@ -42,13 +42,19 @@ impl RecentBlocks {
         block: Arc<Block>,
         batches: Vec<Arc<Batch>>,
         party_requests: Vec<PartyRequest>,
-    ) {
+    ) -> Arc<RecentBlock> {
         let encodings = batches.iter().map(|batch| batch.get_bytes());
         let encodings = encodings.chain(party_requests.iter().map(|own| own.request.get_bytes()));
         let byte_count = encodings.map(|bytes| bytes.len()).sum();
-        self.byte_count += byte_count;
-        let block = RecentBlock { block, batches, party_requests, executed_at: now, byte_count };
-        self.blocks.push_back(Arc::new(block));
+        let block =
+            Arc::new(RecentBlock { block, batches, party_requests, executed_at: now, byte_count });
+        self.add_shared_block(now, block.clone());
+        block
+    }
+
+    pub fn add_shared_block(&mut self, now: Micros, block: Arc<RecentBlock>) {
+        self.byte_count += block.byte_count;
+        self.blocks.push_back(block);
         self.expire_blocks(now);
     }
 

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use wulan_ledger::Ledger;
 use wulan_types::{BankId, Batch, Control, Height, IntervalLimit, Micros, SECOND};
 
 use super::state::{HistoryState, estimate_stored_bytes};
 use crate::chain::ChainState;
 use crate::context::Context;
+use crate::key_index::KeyIndex;
 
 const REPORT_INTERVAL: Micros = SECOND / 2;
 
@@ -37,12 +37,12 @@ fn find_archived_height(
 
 impl Reporter {
     /// Counts an own batch.
-    pub fn add_sealed_batch(&mut self, state: &HistoryState, ledger: &Ledger, batch: &Batch) {
+    pub fn add_sealed_batch(&mut self, state: &HistoryState, keys: &KeyIndex, batch: &Batch) {
         if state.get_policy().quota_bytes.is_none() {
             return;
         }
         for request in batch.list_full_requests() {
-            if let Some(bank) = ledger.get_owner(&request.id.terminal) {
+            if let Some(bank) = keys.find_owner(&request.id.terminal) {
                 *self.bank_bytes.entry(bank).or_default() +=
                     estimate_stored_bytes(batch, request.get_bytes().len(), 1);
             }

@@ -4,7 +4,7 @@ use wulan_types::{Author, Height, MILLISECOND, Micros, ReplicaSet, Threshold};
 
 use crate::context::Context;
 use crate::transfer::{FetchKind, FetchTag, Purpose, take_expired_requests, take_request};
-use crate::{Replica, TransferResponse};
+use crate::{Orderer, TransferResponse};
 
 /// With a round trip, how much later than a peer a replica may commit before it fetches the block.
 const EXCLUSION_MARGIN: Micros = 20 * MILLISECOND;
@@ -19,24 +19,21 @@ fn may_have_legacy_blocks(context: &Context) -> bool {
         && peers.get_count() < context.get_committee().get_threshold(Threshold::PeerProgress)
 }
 
-impl Replica {
+impl Orderer {
     /// Fetches the blocks, or the snapshot, that consensus has not delivered in time.
     pub(super) fn catch_up(&mut self) {
+        let awaits_executor = self.is_next_cut_sent();
         let context = &mut self.context;
         let first_height = self.certifier.certified_height + 1;
         self.downloader.header_chain.add_own_headers(context, first_height, |height| {
             self.certifier.get_uncertified_block(height).map(|block| &block.header)
         });
         if !context.is_observer() {
-            self.handover_fetch.send_request(context, self.executor.state.height);
+            self.handover_fetch.send_request(context, self.state.height);
             self.handover_fetch.request_signatures(context, &self.certifier);
         }
-        self.snapshot_fetch.set_progress(context.now, &self.executor, &self.certifier);
-        self.snapshot_fetch.advance_fetch(
-            context,
-            &self.executor,
-            !self.snapshots.is_job_running(),
-        );
+        self.snapshot_fetch.set_progress(context.now, &self.state, &self.certifier);
+        self.snapshot_fetch.advance_fetch(context, !self.snapshots.is_job_running());
         match self.snapshot_fetch.get_height() {
             Some(height) => self.snapshots.abandon_snapshot(height),
             None => self.snapshots.write_snapshot(context),
@@ -59,7 +56,7 @@ impl Replica {
             }
             None => return,
         }
-        let state = &self.executor.state;
+        let state = &self.state;
         if state.height == 0 && may_have_legacy_blocks(context) {
             return;
         }
@@ -76,7 +73,11 @@ impl Replica {
         let is_fetch_due = lag > EXCLUSION_MARGIN + 2 * round_trip
             || self.downloader.get_block_mut(first_height).is_some();
         let awaits_lanes = has_next_cut && (!is_fetch_due || self.mempool.has_recently_queued());
-        if awaits_lanes && is_certified && !self.is_behind {
+        if (awaits_lanes || awaits_executor)
+            && is_certified
+            && !self.is_behind
+            && !context.is_observer()
+        {
             return;
         }
         // Faulty members can let only some replicas commit. The others must follow within a view's
@@ -92,7 +93,7 @@ impl Replica {
             if needs_latest { peer.progress.certified_height } else { peer.overdue_height }
         });
         if !self.is_behind {
-            self.history.repair.fetch_blocks(context, &self.executor.state.history);
+            self.history.repair.fetch_blocks(context, &self.state.history);
         }
     }
 
@@ -123,7 +124,7 @@ impl Replica {
                 if let TransferResponse::SnapshotCertificate(certificate) = &response {
                     self.snapshots.add_certificate(context, certificate);
                 }
-                self.snapshot_fetch.handle_certificate(context, &self.executor, author, response)
+                self.snapshot_fetch.handle_certificate(context, &self.state, author, response)
             }
             FetchTag::ChainCheck(probe) => {
                 self.chain_check.handle_response(context, probe, response)

@@ -6,7 +6,7 @@ use wulan_types::{
     get_data_shard_count,
 };
 
-use crate::{HistoryStatus, MemberHealth, PeerMessage, Replica, ReplicaState};
+use crate::{HistoryStatus, MemberHealth, Orderer, PeerMessage, ReplicaState};
 
 /// The most gaps that a status lists.
 const MAX_LISTED_GAPS: usize = 16;
@@ -20,18 +20,18 @@ fn list_lowest_runs(heights: &RangeInclusiveSet<Height>) -> Vec<HeightRange> {
     heights.iter().take(MAX_LISTED_GAPS).cloned().map(Into::into).collect()
 }
 
-impl Replica {
+impl Orderer {
     pub(super) fn advance_history(&mut self) {
         let certified_height = self.certifier.certified_height;
         if !self.history.is_poll_due(self.context.now) {
-            let state = &self.executor.state.history;
+            let state = &self.state.history;
             return self.history.repair.detect_first_attestation(&self.context, state);
         }
         if !matches!(self.get_replica_state(), ReplicaState::Voting | ReplicaState::Observing) {
-            self.history.repair.require_survey(self.executor.state.height);
+            self.history.repair.require_survey(self.state.height);
         }
         let watermark = self.find_pruning_height();
-        let (context, state) = (&mut self.context, &self.executor.state);
+        let (context, state) = (&mut self.context, &self.state);
         context.unavailable_heights = state.history.list_excluded_heights();
         self.history.poll(context, &state.history, certified_height, watermark);
         let is_over_quota = state.history.is_lane_over_quota(context.keyring.own_id);
@@ -49,7 +49,7 @@ impl Replica {
 
     /// The ledger does not record who has a block that was pruned under a waiver.
     fn send_archive_claim(&mut self) {
-        let (context, state) = (&mut self.context, &self.executor.state);
+        let (context, state) = (&mut self.context, &self.state);
         let heights = &context.environment.archived_heights;
         if !state.get_rules().announces_archived_heights
             || !self.history.archive_claim_limit.try_pass(context.now, ARCHIVE_CLAIM_INTERVAL)
@@ -73,7 +73,7 @@ impl Replica {
     /// Returns the height below which the own disk may prune. Whoever fetches the own snapshot
     /// needs the blocks after it, so those go only if the next snapshot lacks the space.
     fn find_pruning_height(&self) -> Height {
-        let state = &self.executor.state;
+        let state = &self.state;
         let watermark = state.history.get_watermark().max(self.find_claimed_watermark());
         let max_height = match self.is_snapshot_blocked() {
             true => self.certifier.certified_height.max(self.snapshots.get_height()),
@@ -89,8 +89,7 @@ impl Replica {
         let snapshot_time = committed.map_or(0, |snapshot| snapshot.block.header.ledger_time);
         let max_age = MAX_SNAPSHOT_INTERVALS * self.context.genesis.parameters.snapshot_interval_us;
         environment.awaits_space
-            || (environment.is_disk_full
-                && self.executor.state.ledger_time > snapshot_time + max_age)
+            || (environment.is_disk_full && self.state.ledger_time > snapshot_time + max_age)
     }
 
     /// Returns a watermark that a correct peer has executed, if a full disk may keep this replica
@@ -118,17 +117,17 @@ impl Replica {
 
     /// Returns whether only a newer snapshot lets the own disk prune up to the watermark.
     pub(super) fn is_pruning_blocked(&self) -> bool {
-        self.executor.state.history.get_watermark() > self.snapshots.get_height() + 1
+        self.state.history.get_watermark() > self.snapshots.get_height() + 1
     }
 
     /// Counts the healthy peers' archives that may be lost too, if the own one has blocks that were
     /// pruned under a waiver. Only archives copy those. A member without such blocks keeps its margin.
     pub(super) fn count_other_archives(&self, member_health: &[MemberHealth]) -> Option<i64> {
-        let (context, state) = (&self.context, &self.executor.state.history);
+        let (context, state) = (&self.context, &self.state.history);
         let waived_heights = state.list_waived_heights(&context.environment.archived_heights);
         let has_waived_heights = |id| {
             let (heights, claimed_at) = &context.peers.get_peer(id).archive_claim;
-            !self.executor.state.get_rules().announces_archived_heights
+            !self.state.get_rules().announces_archived_heights
                 || (context.now < claimed_at + ARCHIVE_CLAIM_LIFETIME
                     && waived_heights.iter().all(|run| heights.gaps(run).next().is_none()))
         };
@@ -139,7 +138,7 @@ impl Replica {
         };
         // An archive has one shard of a coded batch, and one of release 0.5.0 does not report those.
         let is_always_full = context.genesis.parameters.policy.has_full_replication()
-            && self.executor.state.configuration.replication == Replication::Full
+            && self.state.configuration.replication == Replication::Full
             && !context.environment.has_coded_archive;
         let shard_count = get_data_shard_count(context.get_committee().get_size());
         let required_count = if is_always_full { 1 } else { shard_count };
@@ -150,7 +149,7 @@ impl Replica {
     }
 
     pub(super) fn create_history_status(&self) -> HistoryStatus {
-        let (state, gaps) = (&self.executor.state.history, self.history.repair.get_gaps());
+        let (state, gaps) = (&self.state.history, self.history.repair.get_gaps());
         let [missing_block_count, missing_share_count] = [&gaps.blocks, &gaps.shares]
             .map(|heights| heights.iter().map(|run| run.end() - run.start() + 1).sum());
         let incomplete_heights = &gaps.blocks | &gaps.shares;

@@ -8,23 +8,34 @@
 
 use std::sync::Arc;
 
+use wulan_ledger::LedgerSnapshot;
 use wulan_types::{Block, CertifiedChange, Committee, Epoch, NodeId, Recipients, ReplicaId};
 
+use crate::executor::Input;
 use crate::peers::PEER_DEMAND_INTERVAL;
-use crate::{Action, PeerMessage, Replica};
+use crate::{Action, Orderer, PeerMessage};
 
-impl Replica {
+impl Orderer {
     /// Makes the keys that `block` has decided known before its certificate exists.
-    /// `first_voting_epoch` is this replica's, from before the block.
-    pub(super) fn apply_executed_change(&mut self, block: &Block, first_voting_epoch: Epoch) {
+    /// `first_voting_epoch` is this replica's, from before the block. Takes the block's `snapshot` if
+    /// it has a change.
+    pub(super) fn apply_executed_change(
+        &mut self,
+        block: &Block,
+        first_voting_epoch: Epoch,
+        snapshot: &mut Option<LedgerSnapshot>,
+    ) {
         let record = block.decision.get_record();
         let Some(change) = record.and_then(|record| record.input.key_change.as_ref()) else {
             return;
         };
         let committee = &self.context.keyring.committee;
         self.raise_committee(committee.create_successor(&block.header, change).into());
-        self.snapshots.capture_key_change(&self.context, &self.executor);
+        if let Some(ledger) = snapshot.take() {
+            self.snapshots.capture_key_change(&self.context, &self.state, ledger);
+        }
         let had_current_key = self.membership.has_current_key;
+        self.send_keys();
         self.follow_executed_keys();
         if had_current_key && !self.membership.has_current_key {
             self.membership.retired_voting_epochs =
@@ -35,7 +46,7 @@ impl Replica {
 
     /// Gives the lanes and the membership the keys of the executed state.
     pub(super) fn follow_executed_keys(&mut self) {
-        let keyring = self.context.create_epoch_keyring(self.executor.state.configuration.epoch);
+        let keyring = self.context.create_epoch_keyring(self.state.configuration.epoch);
         self.membership.has_current_key = keyring.has_current_key();
         self.mempool.set_committee(keyring.committee);
     }
@@ -59,6 +70,15 @@ impl Replica {
         context.actions.push(Action::SetKeyHistory(history.clone()));
         context.key_history = history.clone();
         self.raise_committee(history.get_committee().clone());
+        self.send_keys();
+    }
+
+    fn send_keys(&mut self) {
+        let context = &mut self.context;
+        context.send_input(Input::Keys(
+            context.keyring.committee.clone(),
+            context.key_history.clone(),
+        ));
     }
 
     /// Sends `node`, which claims to know `change_count` changes, the next ones.

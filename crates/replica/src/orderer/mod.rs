@@ -1,10 +1,12 @@
-//! The parts of a replica, and the poll that passes their outputs to each other and to the driver.
+//! The state machine that acks, votes and logs, and the poll that connects its parts.
 //!
-//! Only this module and its children see the parts together. `Replica::advance_parts` has the
+//! Only this module and its children see the parts together. `Orderer::advance_parts` has the
 //! order in which they run.
 
 mod catch_up;
+mod cuts;
 mod dispatch;
+mod execution;
 mod history;
 mod key_changes;
 mod observer;
@@ -14,14 +16,14 @@ mod start;
 mod status;
 mod timers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use wulan_learner::{EpochProgress, Monitor, MonitorOutput};
-use wulan_mempool::{Mempool, Output, TickState};
+use wulan_mempool::{AdmissionState, Mempool, Output, TickState};
 use wulan_types::{
-    Control, Evidence, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Observation,
-    Participants, Recipients, SECOND, get_incarnation,
+    Control, Epoch, Evidence, Height, IntervalLimit, Keyring, MILLISECOND, Micros, Observation,
+    Participants, Recipients, SECOND, Slot, get_incarnation,
 };
 
 use self::timers::{Timer, Timers};
@@ -29,7 +31,7 @@ use crate::certifier::Certifier;
 use crate::chain::ChainState;
 use crate::context::Context;
 use crate::epochs::Epochs;
-use crate::executor::BlockExecutor;
+use crate::executor::{Conditions, LedgerSummary, OrderedCut, ServiceStatus};
 use crate::handover::HandoverFetch;
 use crate::health::HealthMonitor;
 use crate::history::History;
@@ -39,12 +41,12 @@ use crate::key_index::KeyIndex;
 use crate::membership::Membership;
 use crate::path_probe::is_unresponsive;
 use crate::peers::{IDLE_PROGRESS_INTERVAL, PEER_DEMAND_INTERVAL, PROGRESS_INTERVAL};
-use crate::prefetcher::Prefetcher;
+
 use crate::snapshots::Snapshots;
-use crate::terminal_service::{ServiceLevel, TerminalService};
+
 use crate::tick::{Stage, Ticker};
 use crate::transfer::{ChainCheck, Downloader, Purpose, SnapshotFetch, TransferServer};
-use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaState, ReplicaStatus, Setup, Tick};
+use crate::{Action, Core, Event, Hooks, PeerMessage, ReplicaState, ReplicaStatus, Tick};
 
 const MAINTENANCE_INTERVAL: Micros = 50 * MILLISECOND;
 const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
@@ -52,26 +54,30 @@ const MONITOR_INTERVAL: Micros = 5 * MILLISECOND;
 const MAX_LEDGER_AGE: Micros = 2 * SECOND;
 /// With four round trips, this exceeds the lag that catch-up alone leaves.
 const CATCH_UP_LAG: Micros = SECOND;
-/// An answer that a later block can contradict covers all receipts that are older than this.
-const MAX_STALENESS: Micros = 3 * SECOND;
-
 struct SealedBatch {
     pub tip: wulan_types::Tip,
     pub sealed_at: Micros,
     pub request_count: u32,
 }
 
-/// A correct member or observer. [`crate::Recovery`] creates it.
-pub struct Replica {
+/// The half of a [`crate::Replica`] that signs and logs. It never waits for the executor.
+pub struct Orderer {
     context: Context,
     membership: Membership,
     mempool: Mempool,
     epochs: Epochs,
-    executor: BlockExecutor,
-    prefetcher: Prefetcher,
+    /// The state after the latest logged block. The executor may be ahead of it.
+    state: Arc<ChainState>,
+    summary: LedgerSummary,
+    service_status: ServiceStatus,
+    /// What the executor has for the slots above `state`, each with whether it is committed.
+    sent_cuts: BTreeMap<(Epoch, Slot), (Arc<OrderedCut>, bool)>,
+    sent_conditions: Conditions,
+    handled_submission_bytes: u64,
+    admission: AdmissionState,
     key_index: KeyIndex,
     certifier: Certifier,
-    terminal_service: TerminalService,
+
     monitor: Monitor,
     health: HealthMonitor,
     idle: IdleDetector,
@@ -84,7 +90,7 @@ pub struct Replica {
     history: History,
     path_prober: crate::path_probe::PathProber,
     witnessed_votes: crate::witnessed_votes::WitnessedVotes,
-    encryption_reports: crate::plaintext::EncryptionReports,
+
     transfer_server: TransferServer,
     /// The count of key changes and the participants that the roster has.
     roster_inputs: Option<(u32, Arc<Participants>)>,
@@ -96,11 +102,6 @@ pub struct Replica {
     caught_up_at: Option<Micros>,
     is_behind: bool,
     declines_batches: bool,
-    /// Whether execution waits for a job that reads references.
-    is_reading_references: bool,
-    /// Whether the next poll speculates, whatever else it outputs.
-    is_speculation_deferred: bool,
-    terminal_time_limit: IntervalLimit,
     timers: Timers,
     ticker: Ticker,
     progress_sent_at: Micros,
@@ -120,18 +121,26 @@ fn create_mempool(context: &Context, state: &ChainState) -> Mempool {
     mempool
 }
 
-impl Replica {
-    fn new(setup: Setup, executor: BlockExecutor) -> Self {
-        let (state, nonce, context) = (&executor.state, setup.nonce, Context::new(setup));
-        let mut replica = Self {
+impl Orderer {
+    fn new(
+        context: Context,
+        nonce: wulan_types::Digest,
+        state: Arc<ChainState>,
+        summary: LedgerSummary,
+    ) -> Self {
+        let mut orderer = Self {
             membership: Membership::new(nonce, context.get_committee().get_size()),
-            mempool: create_mempool(&context, state),
+            mempool: create_mempool(&context, &state),
             advertisement_limit: IntervalLimit::default(),
-            epochs: Epochs::new(state),
+            epochs: Epochs::new(&state),
             key_index: KeyIndex::default(),
-            prefetcher: Prefetcher::default(),
+            service_status: ServiceStatus::default(),
+            sent_cuts: BTreeMap::new(),
+            sent_conditions: Conditions::default(),
+            handled_submission_bytes: 0,
+            admission: AdmissionState::default(),
             certifier: Certifier::new(state.height, 0),
-            terminal_service: TerminalService::default(),
+
             monitor: Monitor::new(context.keyring.own_id, state.members.len()),
             health: HealthMonitor::new(state.members.len()),
             idle: IdleDetector::new(state.members.len()),
@@ -143,16 +152,13 @@ impl Replica {
             history: History::default(),
             path_prober: Default::default(),
             witnessed_votes: Default::default(),
-            encryption_reports: Default::default(),
+
             transfer_server: TransferServer::default(),
             roster_inputs: None,
             sealed_batches: VecDeque::new(),
             caught_up_at: None,
             is_behind: false,
             declines_batches: false,
-            is_reading_references: false,
-            is_speculation_deferred: false,
-            terminal_time_limit: IntervalLimit::default(),
             progress_sent_at: 0,
             latest_claim: (0, true, 0),
             monitor_limit: IntervalLimit::default(),
@@ -160,11 +166,13 @@ impl Replica {
             ticker: Ticker::default(),
             view_change_count: 0,
             context,
-            executor,
+            state,
+            summary,
         };
-        replica.follow_executed_keys();
-        replica.follow_generations();
-        replica
+        orderer.publish_keys();
+        orderer.follow_executed_keys();
+        orderer.follow_generations();
+        orderer
     }
 
     /// Voids the statements of the keys and the incarnations that are known to have ended.
@@ -172,7 +180,7 @@ impl Replica {
         let Context { keyring, generations, .. } = &mut self.context;
         generations.raise_peer_keys(keyring);
         for peer in keyring.get_peers() {
-            let position = self.executor.state.get_member(peer).executed.position;
+            let position = self.state.get_member(peer).executed.position;
             generations.raise_incarnation(peer, get_incarnation(position));
         }
         self.mempool.raise_peer_keys(keyring);
@@ -212,9 +220,7 @@ impl Replica {
                 Output::Send { to, message } => {
                     context.send_message(to, PeerMessage::Mempool(message))
                 }
-                Output::SendBatch { to, batch } => {
-                    self.key_index.send_batch(context, &self.executor.ledger, to, batch)
-                }
+                Output::SendBatch { to, batch } => self.key_index.send_batch(context, to, batch),
                 Output::Persist(batch) => {
                     self.membership.check_batch(context, &batch.header);
                     context.append_batch(batch)
@@ -228,8 +234,11 @@ impl Replica {
                 }
                 Output::Code(task) => context.run_task(Task::Code(task)),
                 Output::Sealed(batch) => {
-                    let BlockExecutor { state, ledger, .. } = &self.executor;
-                    self.history.reporter.add_sealed_batch(&state.history, ledger, &batch);
+                    self.history.reporter.add_sealed_batch(
+                        &self.state.history,
+                        &self.key_index,
+                        &batch,
+                    );
                     self.membership.record_sealed_batch(&batch.header.value);
                     self.sealed_batches.push_back(SealedBatch {
                         tip: batch.id.get_tip(),
@@ -247,7 +256,7 @@ impl Replica {
 
     fn submit_evidence(&mut self, evidence: Evidence) {
         let now = self.context.now;
-        if self.executor.state.is_evidence_new(&evidence)
+        if self.state.is_evidence_new(&evidence)
             && self.membership.is_admitted()
             && self
                 .context
@@ -269,7 +278,7 @@ impl Replica {
             return;
         }
         self.apply_membership();
-        let voting_epochs = self.membership.get_voting_epochs(&self.context, &self.executor.state);
+        let voting_epochs = self.membership.get_voting_epochs(&self.context, &self.state);
         self.epochs.start_protocols(&mut self.context, &mut self.mempool, voting_epochs);
         self.epochs.poll_protocols(&mut self.context, &mut self.mempool);
         let (_, leader, ..) = self.epochs.get_latest_progress();
@@ -277,7 +286,7 @@ impl Replica {
     }
 
     fn update_lag(&mut self) {
-        let age = self.context.get_unix_time().saturating_sub(self.executor.state.ledger_time);
+        let age = self.context.get_unix_time().saturating_sub(self.state.ledger_time);
         self.is_behind = age > MAX_LEDGER_AGE + self.idle.get_idle_duration()
             && self.context.is_cluster_above(self.certifier.certified_height + 1);
     }
@@ -290,15 +299,8 @@ impl Replica {
     /// Does the work that need not run in every poll.
     fn run_periodic_work(&mut self) {
         let now = self.context.now;
-        self.terminal_service.expire_requests(now);
-        let inputs = dispatch::create_service_inputs(
-            &self.executor,
-            &self.certifier,
-            self.get_service_level(self.context.now),
-        );
-        self.terminal_service.submit_deferred(&mut self.context, &mut self.mempool, &inputs);
         self.update_lag();
-        let state = &self.executor.state;
+        let state = &self.state;
         let max_lag = CATCH_UP_LAG + 4 * self.context.environment.get_quorum_round_trip();
         let block_count = max_lag / self.get_block_interval().max(1);
         let is_catching_up = self.context.is_cluster_above(state.height + block_count);
@@ -315,7 +317,7 @@ impl Replica {
             return;
         }
         self.advertise_rules_version();
-        let state = &self.executor.state;
+        let state = &self.state;
         let (_, leader, started_at, executed_slot) = self.epochs.get_latest_progress();
         let backlog_request_count = self.mempool.get_backlog_request_count();
         let progress = EpochProgress {
@@ -351,7 +353,7 @@ impl Replica {
 
     /// Orders the own supported version until the replicated state has it.
     fn advertise_rules_version(&mut self) {
-        let (context, state) = (&self.context, &self.executor.state);
+        let (context, state) = (&self.context, &self.state);
         let version = context.config.supported_rules_version;
         if state.get_member(context.keyring.own_id).advertised_rules_version != version
             && self.advertisement_limit.try_pass(context.now, SECOND)
@@ -399,31 +401,25 @@ impl Replica {
         if self.monitor_limit.try_pass(now, MONITOR_INTERVAL) {
             self.run_periodic_work();
         }
-        self.idle.submit_readings(&self.context, &mut self.mempool, &self.executor.state);
+        let has_deferred_lookups = self.service_status.has_deferred_lookups;
+        self.idle.submit_readings(
+            &self.context,
+            &mut self.mempool,
+            &self.state,
+            has_deferred_lookups,
+        );
         // 2. Received, verified and synced batches, so that this poll can vote for them.
         self.mempool.process_lanes(now);
         self.route_outputs();
-        // 3. Votes, execution and certificates.
-        let has_backlog = self.advance_pipeline();
-        self.set_backlog(has_backlog);
+        // 3. Votes, cuts for the executor, and certificates.
+        self.advance_pipeline();
         // 4. What depends on the new certified height.
         self.catch_up();
         self.advance_history();
-        while let Some(lookup) = self.idle.take_due_lookup(now) {
-            self.answer_query(lookup.connection, lookup.digest, lookup.query);
-        }
-        self.serve_feeds();
         self.route_outputs();
         // 5. Own batches, forwards and fetches, within the windows that execution has freed.
         self.mempool.poll(now, &mut self.context.fetches.peers);
-        let block_interval = self.get_block_interval();
-        self.terminal_service.update_admission(
-            &mut self.context,
-            &mut self.mempool,
-            self.certifier.certified_height,
-            block_interval,
-            self.executor.state.ledger_time,
-        );
+        self.update_admission();
         self.route_outputs();
     }
 
@@ -461,22 +457,14 @@ impl Replica {
             self.route_outputs();
         }
         self.send_progress();
-        // The rest of the tick is free for speculation.
-        if self.ticker.get_tick().interval > 0 && self.get_speculative_cut().is_some() {
-            self.set_backlog(true);
-        }
     }
 
     fn get_block_interval(&self) -> Micros {
-        self.executor.state.configuration.block_interval_us.max(self.context.min_block_interval)
-    }
-
-    fn set_backlog(&mut self, has_backlog: bool) {
-        self.timers.set_timer(Timer::Execution, has_backlog.then_some(self.context.now));
+        self.state.configuration.block_interval_us.max(self.context.min_block_interval)
     }
 
     fn check_activity(&mut self) {
-        let (context, state) = (&self.context, &self.executor.state);
+        let (context, state) = (&self.context, &self.state);
         let (committee, height) = (context.get_committee(), self.certifier.certified_height);
         let heard_ids =
             || committee.get_ids().filter(|&id| !is_unresponsive(context, context.now, id));
@@ -484,7 +472,7 @@ impl Replica {
         let inputs = self.create_health_inputs();
         let activity = Activity {
             // An active replica always has a heartbeat under way, so only a late one counts.
-            has_pending_work: self.terminal_service.get_pending_count() > 0
+            has_pending_work: self.service_status.pending_request_count > 0
                 || if self.idle.is_idle() {
                     state.height > height
                         || self.mempool.get_own_tip().position > own_position
@@ -497,7 +485,7 @@ impl Replica {
                 // Version 5 would date the first request by the idle heartbeats.
                 || (state.ledger_time == 0 && !state.get_rules().confirms_first_time)
                 || state.members.iter().any(|member| member.closed_until > state.ledger_time)
-                || (self.executor.ledger.get_next_event_time())
+                || (self.summary.next_event_time)
                     .is_some_and(|time| time <= context.get_unix_time() + EVENT_LEAD)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),
             unresponsive_member_count: committee.get_size() - heard_ids().count(),
@@ -512,22 +500,8 @@ impl Replica {
         self.idle.check_activity(&mut self.context, &mut self.mempool, state, &activity);
     }
 
-    fn get_service_level(&self, now: Micros) -> ServiceLevel {
-        // An idle replica seals few batches, and relies on its peers' claims in between.
-        let caught_up_at = self.caught_up_at.map(|time| time.max(self.idle.unoccupied_at));
-        if self.context.is_observer() && !self.is_behind && !self.chain_check.is_unconfirmed {
-            ServiceLevel::Stale
-        } else if !self.is_serving() {
-            ServiceLevel::Unavailable
-        } else if caught_up_at.is_some_and(|time| now < time + MAX_STALENESS) {
-            ServiceLevel::Current
-        } else {
-            ServiceLevel::Stale
-        }
-    }
-
     fn is_serving(&self) -> bool {
-        let state = &self.executor.state;
+        let state = &self.state;
         self.membership.is_admitted()
             && !self.is_behind
             && state.clocks.has_first_time(state.ledger_time)
@@ -535,16 +509,16 @@ impl Replica {
     }
 }
 
-impl Core for Replica {
+impl Core for Orderer {
     fn handle_event(&mut self, now: Micros, event: Event) {
         self.dispatch_event(now, event);
     }
 
     fn poll(&mut self, now: Micros) -> Vec<Action> {
         self.context.now = now;
-        self.set_backlog(false);
+
         self.expire_transfer_requests();
-        self.serve_queries();
+
         let is_observer = self.context.is_observer();
         if is_observer {
             self.follow_members()
@@ -555,9 +529,6 @@ impl Core for Replica {
         self.ticker.begin_poll(now, self.context.get_tick_interval());
         self.advance_tick(is_running);
         self.update_roster();
-        if is_running || is_observer {
-            self.prefetcher.prefetch_batches(&mut self.context, &self.executor);
-        }
         if self.timers.is_due(Timer::Maintenance, now) {
             self.timers.set_timer(Timer::Maintenance, Some(now + MAINTENANCE_INTERVAL));
             if !is_observer {
@@ -579,16 +550,13 @@ impl Core for Replica {
             .set_timer(Timer::History, self.history.get_deadline().filter(|_| !self.is_starting()));
         let response_at = self.transfer_server.send_responses(&mut self.context);
         self.timers.set_timer(Timer::Responses, response_at);
-        self.timers.set_timer(Timer::Queries, self.terminal_service.get_query_deadline());
+        self.flush_inputs();
         let actions = self.ticker.end_poll(std::mem::take(&mut self.context.actions));
         self.context.stop_reason.clone().map_or(actions, |reason| vec![Action::Stop(reason)])
     }
 
     fn get_deadline(&self) -> Micros {
-        let (now, deadline) = (self.context.now, self.timers.get_next_deadline());
-        // Execution needs no input, so it does not wait for the tick.
-        let has_backlog = self.timers.is_due(Timer::Execution, now);
-        (if has_backlog { now } else { self.ticker.get_deadline(deadline) }).max(now + 1)
+        self.ticker.get_deadline(self.timers.get_next_deadline()).max(self.context.now + 1)
     }
 
     fn get_tick(&self) -> Tick {

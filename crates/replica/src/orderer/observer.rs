@@ -5,19 +5,17 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Block, NodeId, Record, Threshold};
+use wulan_types::{NodeId, Threshold};
 
-use super::pipeline::MAX_UNSYNCED_RECORDS;
-use crate::executor::ExecutedBlock;
-use crate::{Action, PeerMessage, Problem, Replica, Roster};
+use crate::{Action, Orderer, PeerMessage, Problem, Roster};
 
 /// An observer that trails f + 1 members by more blocks is catching up.
 const MAX_LAG_BLOCKS: u64 = 500;
 
-impl Replica {
+impl Orderer {
     /// Tells the driver of new nodes, keys and addresses.
     pub(super) fn update_roster(&mut self) {
-        let (context, participants) = (&mut self.context, self.executor.ledger.get_participants());
+        let (context, participants) = (&mut self.context, &self.summary.participants);
         let inputs = (context.key_history.get_change_count(), participants.clone());
         let is_current = (self.roster_inputs.as_ref())
             .is_some_and(|known| known.0 == inputs.0 && Arc::ptr_eq(&known.1, participants));
@@ -43,37 +41,12 @@ impl Replica {
     /// Does for an observer what `advance_parts` does for a member.
     pub(super) fn follow_members(&mut self) {
         self.chain_check.advance_check(&mut self.context, self.certifier.certified_height);
-        let has_backlog = self.advance_pipeline();
-        self.set_backlog(has_backlog);
+        self.advance_pipeline();
         self.update_lag();
         if self.chain_check.may_download {
             self.catch_up();
         }
         self.advance_history();
-        self.serve_feeds();
-    }
-
-    /// Executes and logs the next block if all its batches are downloaded.
-    pub(super) fn execute_downloaded_block(&mut self) -> Option<ExecutedBlock> {
-        let is_disk_ready = self.context.get_unsynced_count() < MAX_UNSYNCED_RECORDS
-            && !self.context.environment.is_disk_full;
-        let downloaded = (self.downloader.get_block_mut(self.executor.state.height + 1))
-            .filter(|downloaded| is_disk_ready && downloaded.is_complete())?;
-        let cut = Arc::new(downloaded.metadata.cut.clone());
-        let batches: Vec<_> = downloaded.list_batches().cloned().collect();
-        let executed = self.execute_batches(cut, batches.clone())?;
-        batches.into_iter().for_each(|batch| _ = self.context.append_record(Record::Batch(batch)));
-        Some(executed)
-    }
-
-    /// Executes `block` again, with the batches that the log has before it.
-    pub(super) fn execute_logged_block(
-        &mut self,
-        block: &Block,
-        logged_batches: &std::collections::BTreeMap<wulan_types::BatchId, Arc<Batch>>,
-    ) -> Option<ExecutedBlock> {
-        let batches = block.batches.iter().map(|id| logged_batches.get(id).cloned());
-        self.execute_batches(Arc::new(block.cut.clone()), batches.collect::<Option<_>>()?)
     }
 
     fn count_live_members(&self, is_counted: impl Fn(&crate::Progress) -> bool) -> usize {

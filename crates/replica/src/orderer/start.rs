@@ -4,9 +4,9 @@ use wulan_types::{Author, Digest, Recipients, ReplicaId};
 
 use crate::handshake::{HANDSHAKE_INTERVAL, MAX_RETAINED_STATEMENTS};
 use crate::message::LatestStatements;
-use crate::{HandshakeAnswer, PeerMessage, Replica};
+use crate::{HandshakeAnswer, Orderer, PeerMessage};
 
-impl Replica {
+impl Orderer {
     fn get_latest_statements(&self, member: ReplicaId) -> LatestStatements {
         (self.mempool.get_latest_header(member), self.epochs.get_latest_vote(member))
     }
@@ -44,7 +44,7 @@ impl Replica {
     }
 
     pub(super) fn answer_handshake(&mut self, author: Author, nonce: Digest) {
-        let (context, state, from) = (&mut self.context, &self.executor.state, author.member);
+        let (context, state, from) = (&mut self.context, &self.state, author.member);
         let limit = &mut context.peers.get_peer_mut(from).handshake_limit;
         if !limit.try_pass(context.now, HANDSHAKE_INTERVAL / 2) {
             return;
@@ -67,7 +67,7 @@ impl Replica {
     }
 
     pub(super) fn handle_handshake_answer(&mut self, author: Author, answer: &HandshakeAnswer) {
-        let (membership, state) = (&mut self.membership, &self.executor.state);
+        let (membership, state) = (&mut self.membership, &self.state);
         let was_starting = membership.is_starting();
         membership.handle_answer(&mut self.context, &self.epochs, state, author, answer);
         if was_starting && !membership.is_starting() {
@@ -82,7 +82,7 @@ impl Replica {
             return self.advance_history();
         }
         self.retain_statements_of_silent_peers();
-        let (context, state) = (&mut self.context, &self.executor.state);
+        let (context, state) = (&mut self.context, &self.state);
         self.membership.check_copy(context);
         self.membership.send_requests(context, state);
         if self.caught_up_at.is_some() {

@@ -1,18 +1,18 @@
 //! Collects the status of a replica's parts.
 
-use wulan_types::{Lifetime, Micros, TipMode};
+use wulan_types::{Micros, TipMode};
 
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::path_probe::list_unprobed_peers;
-use crate::terminal_service::ServiceLevel;
-use crate::{MemberHealth, MemberStatus, Progress, Replica, ReplicaState, ReplicaStatus};
 
-impl Replica {
+use crate::{MemberHealth, MemberStatus, Orderer, Progress, ReplicaState, ReplicaStatus};
+
+impl Orderer {
     pub(super) fn get_replica_state(&self) -> ReplicaState {
         if self.context.is_observer() {
             return if self.is_behind { ReplicaState::CatchingUp } else { ReplicaState::Observing };
         }
-        let state = &self.executor.state;
+        let state = &self.state;
         let voting_epochs = self.membership.get_voting_epochs(&self.context, state);
         if self.membership.is_starting() {
             ReplicaState::Starting
@@ -45,13 +45,13 @@ impl Replica {
             tick_us: self.context.get_tick_interval() as u32,
             declines_batches: self.declines_batches,
             stored_chunks: self.snapshot_fetch.get_stored_chunks(),
-            watermark: self.executor.state.history.get_watermark(),
+            watermark: self.state.history.get_watermark(),
             scrub_age_s: self.context.environment.scrub_age_s,
             lacks_history: self.history.repair.lacks_history(),
             answered_peers: self.membership.handshake.get_answered_peers(),
             unprobed_peers: list_unprobed_peers(&self.context),
             state: self.get_replica_state(),
-            repair_epoch: self.executor.state.configuration.epoch,
+            repair_epoch: self.state.configuration.epoch,
             is_disk_full: self.context.environment.is_disk_full,
             is_idle: self.idle.is_idle() || self.context.is_observer(),
             unix_time: self.context.get_unix_time(),
@@ -61,18 +61,18 @@ impl Replica {
     pub(super) fn create_health_inputs(&self) -> HealthInputs<'_> {
         HealthInputs {
             context: &self.context,
-            state: &self.executor.state,
+            state: &self.state,
             certifier: &self.certifier,
             idle: &self.idle,
             own_claim: self.create_progress(),
-            has_pending_requests: self.terminal_service.get_pending_count() > 0,
+            has_pending_requests: self.service_status.pending_request_count > 0,
             has_caught_up: self.caught_up_at.is_some(),
         }
     }
 
     pub(super) fn observe_members(&mut self) {
         let certified_tips = match self.context.is_observer() {
-            true => self.executor.state.get_executed_tips(),
+            true => self.state.get_executed_tips(),
             false => self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true),
         };
         let mut health = std::mem::take(&mut self.health);
@@ -81,7 +81,7 @@ impl Replica {
     }
 
     pub(super) fn create_status(&self, now: Micros) -> ReplicaStatus {
-        let (state, context) = (&self.executor.state, &self.context);
+        let (state, summary, context) = (&self.state, &self.summary, &self.context);
         let configuration = state.learner.get_configuration();
         let (view, leader) = match context.is_observer() {
             true => (0, configuration.leader_order[0]),
@@ -114,12 +114,13 @@ impl Replica {
             healthy_ids.map(|(id, _)| inputs.get_claim(id).scrub_age_s).max().unwrap_or(0);
         let members = (0..).zip(&state.members).map(|(id, member)| {
             let (peer, committee) = (context.peers.get_peer(id), context.get_committee());
-            let (ledger, bank) = (&self.executor.ledger, committee.get_bank(id));
+            let (bank, bank_summary) =
+                (committee.get_bank(id), &summary.member_banks[usize::from(id)]);
             MemberStatus {
                 bank,
                 node_id: committee.get_node(id),
-                name: ledger
-                    .get_participants()
+                name: summary
+                    .participants
                     .find_bank(bank)
                     .map(|own| own.name.clone())
                     .unwrap_or_default(),
@@ -130,11 +131,11 @@ impl Replica {
                 archived_height: state.history.get_archived_height(id),
                 lane_position: member.executed.position,
                 is_lane_closed: member.closed_until > state.ledger_time,
-                is_suspended: ledger.is_suspended(bank),
+                is_suspended: bank_summary.is_suspended,
                 offence_count: member.violation_count,
                 supported_rules_version: member.advertised_rules_version,
-                references: ledger.get_reference_usage(bank, Lifetime::Standard),
-                instant_references: ledger.get_reference_usage(bank, Lifetime::Instant),
+                references: bank_summary.references,
+                instant_references: bank_summary.instant_references,
             }
         });
         ReplicaStatus {
@@ -143,7 +144,7 @@ impl Replica {
             replica_id: (!context.is_observer()).then_some(own_id),
             standing: self.get_replica_state(),
             is_ready: problem.is_none(),
-            is_current: self.get_service_level(now) == ServiceLevel::Current,
+            is_current: now < self.get_current_until(),
             is_idle: self.idle.is_idle() || (context.is_observer() && self.is_committee_idle()),
             problem,
             fault_margin,
@@ -155,9 +156,9 @@ impl Replica {
             leader,
             tip_mode: configuration.tip_mode,
             rules_version: state.configuration.rules_version,
-            pending_rules_version: Some(self.executor.ledger.get_approved_rules_version())
+            pending_rules_version: Some(summary.approved_rules_version)
                 .filter(|&version| version > state.configuration.rules_version),
-            barred_banks: self.executor.ledger.list_barred_banks(),
+            barred_banks: summary.barred_banks.clone(),
             executed_height: state.height,
             certified_height: self.certifier.certified_height,
             snapshot_height: self.snapshots.get_height(),
@@ -166,10 +167,10 @@ impl Replica {
             ledger_time: state.ledger_time,
             pending_jump: state.clocks.find_pending_jump(state.ledger_time),
             view_change_count: self.view_change_count,
-            rollback_count: self.executor.rollback_count,
-            pending_request_count: self.terminal_service.get_pending_count(),
-            plaintext: self.encryption_reports.plaintext,
-            omitted_regulator: self.encryption_reports.omitted_regulator,
+            rollback_count: self.service_status.rollback_count,
+            pending_request_count: self.service_status.pending_request_count,
+            plaintext: summary.encryption_reports.plaintext,
+            omitted_regulator: summary.encryption_reports.omitted_regulator,
             members: members.collect(),
         }
     }

@@ -8,18 +8,14 @@ pub(super) enum Timer {
     Lanes,
     /// The next proposal, round or timeout of any live protocol instance.
     Protocols,
-    /// Blocks that one poll has left to execute.
-    Execution,
     /// The next request for shares or remittances.
     History,
     /// The next response that waits for its quota.
     Responses,
-    /// The next query that waits for its share of the core thread.
-    Queries,
     /// The next `Progress` message.
     Progress,
     /// The checks of health and idleness. Its interval is also the resolution of the timeouts of
-    /// the handshake, catch-up, header signatures and pending requests, which every poll checks.
+    /// the handshake, catch-up and header signatures, which every poll checks.
     Maintenance,
 }
 

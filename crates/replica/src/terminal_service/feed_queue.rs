@@ -4,14 +4,14 @@ use wulan_types::{Digest, FeedQuery, Height, MILLISECOND, Micros, PageScope, Pub
 
 use super::{ServiceInputs, ServiceLevel, TerminalService};
 use crate::ConnectionId;
-use crate::context::Context;
+use crate::executor::Context;
 use crate::history::recent::RecentBlocks;
 use crate::queries::feed::FeedRead;
 use crate::queries::{Read, ReadKind, Reader, has_query_share};
 
 /// Beyond its bank's share of this, a query does not wait.
 const CAPACITY: usize = 1_024;
-/// Bounds the time for which one read occupies the core thread.
+/// Bounds the time for which one read occupies the executor's thread.
 const MAX_RECENT_BLOCKS: usize = 128;
 
 pub(super) struct WaitingFeed {
@@ -85,8 +85,10 @@ impl TerminalService {
                 recent_payloads: payloads.select_heights(0..=last_height),
                 is_current: inputs.service_level == ServiceLevel::Current,
             });
-            let kind =
-                ReadKind::Feed { read, unavailable_heights: context.unavailable_heights.clone() };
+            let kind = ReadKind::Feed {
+                read,
+                unavailable_heights: context.conditions.unavailable_heights.clone(),
+            };
             let read = Read::new(connection, digest, Reader { bank: query.bank, is_repeat }, kind);
             // The key may have been revoked or restricted during the wait.
             let result = match inputs.ledger.get_access(&terminal) {

@@ -7,6 +7,7 @@ mod query_plans;
 mod query_queue;
 mod quotas;
 mod read_queue;
+mod request_index;
 mod resolution_queue;
 mod speculation_queue;
 #[cfg(test)]
@@ -17,10 +18,10 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use wulan_ledger::{Admission, Ledger, MAX_BACKDATING};
-use wulan_mempool::{AdmissionState, Mempool};
+
 use wulan_types::{
-    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Observation, Operation, PublicKey,
-    Query, Refusal, Request, RequestId, SECOND,
+    BankId, CertifiedBlock, Digest, Height, MILLISECOND, Micros, Operation, PublicKey, Query,
+    Refusal, Request, RequestId, SECOND,
 };
 
 use self::execution_index::ExecutionIndex;
@@ -31,12 +32,13 @@ use self::quotas::{ConnectionQuotas, QueryTimes, Signer, SignerQuotas};
 use self::read_queue::ReadQueue;
 pub use self::read_queue::{ARCHIVE_READ_THREADS, DISK_READ_THREADS};
 pub(crate) use self::read_queue::{Interruption, ReadUsage};
+use self::request_index::RequestIndex;
 use self::resolution_queue::ResolutionQueue;
 pub(crate) use self::speculation_queue::Speculation;
 use self::speculation_queue::SpeculationQueue;
-use crate::context::Context;
+use crate::executor::{Context, Submission};
 use crate::health::MAX_SKEW;
-use crate::idle::is_behind_idle_peer;
+use crate::idle::is_ledger_time_old;
 use crate::queries::{IncompleteAnswer, Read, ReadKind, ReadOutcome, Reader};
 use crate::{Action, ConnectionId};
 
@@ -44,9 +46,6 @@ use crate::{Action, ConnectionId};
 /// seconds over which terminals retry, since each receipt from disk hashes its whole block.
 const RECENT_BLOCK_COUNT: usize = 1_024;
 const RECENT_BLOCK_BYTES: usize = 128 << 20;
-/// Terminals are redirected while f + 1 peers are further ahead than both of these.
-const MAX_LAG: Micros = 200 * MILLISECOND;
-const MIN_LAG_BLOCK_COUNT: u64 = 4;
 /// A younger request is unlikely to be in a batch, so the search is skipped.
 const RETRY_AGE: Micros = 100 * MILLISECOND;
 /// After this long, a repeated request is ordered again, since its batch may never commit.
@@ -112,7 +111,7 @@ pub(crate) struct TerminalService {
     reads: ReadQueue,
     feeds: FeedQueue,
     resolution_queue: ResolutionQueue,
-    admission: AdmissionState,
+    pub held_requests: RequestIndex,
 }
 
 /// What a replica may tell terminals.
@@ -167,15 +166,18 @@ impl ServiceInputs<'_> {
 
     fn submit_request(
         &self,
-        mempool: &mut Mempool,
-        now: Micros,
+        context: &mut Context,
         bank: BankId,
         request: Request,
-    ) -> Result<(), Refusal> {
-        match self.is_administration(&request) {
-            true => mempool.submit_administration(now, bank, request),
-            false => mempool.submit_request(now, bank, request),
-        }
+        repeating_connection: Option<ConnectionId>,
+    ) {
+        let is_administration = self.is_administration(&request);
+        context.submit_request(Submission {
+            request,
+            bank,
+            is_administration,
+            repeating_connection,
+        })
     }
 
     /// During a stall, ordering a request again only adds to the backlog.
@@ -193,17 +195,17 @@ impl TerminalService {
         &self.recent_blocks
     }
 
-    /// Handles a verified request. Returns whether it entered the mempool.
+    /// Handles a verified request. Returns whether it was submitted to the lanes.
     pub fn handle_request(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
+
         inputs: &ServiceInputs,
         connection: ConnectionId,
         request: Request,
     ) -> bool {
         let (digest, terminal) = (request.digest, request.id.terminal);
-        self.admit_request(context, mempool, inputs, connection, request).unwrap_or_else(|reason| {
+        self.admit_request(context, inputs, connection, request).unwrap_or_else(|reason| {
             context.send_refusal(connection, digest, inputs.mask_stale_refusal(&terminal, reason));
             false
         })
@@ -212,7 +214,7 @@ impl TerminalService {
     fn admit_request(
         &mut self,
         context: &mut Context,
-        mempool: &mut Mempool,
+
         inputs: &ServiceInputs,
         connection: ConnectionId,
         request: Request,
@@ -258,7 +260,8 @@ impl TerminalService {
             }
             let is_needed = is_unexecuted && inputs.is_overdue(now, pending.submitted_at);
             if is_needed {
-                inputs.submit_request(mempool, now, find_bank()?, request)?;
+                context.require_submission_capacity()?;
+                inputs.submit_request(context, find_bank()?, request, Some(connection));
                 (pending.submitted_at, pending.is_copy_deferred) = (now, false);
             }
             return Ok(is_needed);
@@ -270,7 +273,7 @@ impl TerminalService {
         let is_needed = is_unexecuted
             && (age < RETRY_AGE
                 || self.deferred_bytes >= MAX_DEFERRED_BYTES
-                || !mempool.holds_request(&request));
+                || !self.held_requests.contains_request(&request));
         let (mut arrived_at, mut copy, mut is_copy_deferred) = (None, None, false);
         if is_needed {
             let bank = find_bank()?;
@@ -287,11 +290,12 @@ impl TerminalService {
                 is_administration: inputs.is_administration(&request),
             };
             let idle_copy = (self.deferred.len() < MAX_IDLE_DEFERRED_COUNT
-                && is_behind_idle_peer(context, inputs.ledger.get_ledger_time()))
+                && context.conditions.has_idle_peer
+                && is_ledger_time_old(unix_time, inputs.ledger.get_ledger_time()))
             .then(|| request.clone());
-            quotas.charge_signer(context, signer, || {
-                inputs.submit_request(mempool, now, bank, request)
-            })?;
+            context.require_submission_capacity()?;
+            quotas.charge_signer(context, signer)?;
+            inputs.submit_request(context, bank, request, None);
             if can_execute {
                 self.assign_bank(context, connection, bank);
             }
@@ -365,12 +369,7 @@ impl TerminalService {
 
     /// Orders the deferred requests whose batches have not executed. Those may never commit, and
     /// a terminal need not send again.
-    pub fn submit_deferred(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        inputs: &ServiceInputs,
-    ) {
+    pub fn submit_deferred(&mut self, context: &mut Context, inputs: &ServiceInputs) {
         let now = context.now;
         while let Some((arrived_at, request)) =
             self.deferred.pop_front_if(|(arrived_at, request)| {
@@ -397,32 +396,13 @@ impl TerminalService {
                     is_administration: inputs.is_administration(&request),
                 };
                 self.replace_copy(&digest, self.copy_early_request(context, inputs, &request));
-                let submit = || inputs.submit_request(mempool, now, bank, request);
-                if let Err(reason) = self.signer_quotas.charge_signer(context, signer, submit) {
-                    self.refuse_pending(context, digest, reason);
+                let result = context.require_submission_capacity();
+                match result.and_then(|()| self.signer_quotas.charge_signer(context, signer)) {
+                    Ok(()) => inputs.submit_request(context, bank, request, None),
+                    Err(reason) => self.refuse_pending(context, digest, reason),
                 }
             }
         }
-    }
-
-    /// Passes the admission controller's decisions to the driver.
-    pub fn update_admission(
-        &mut self,
-        context: &mut Context,
-        mempool: &mut Mempool,
-        certified_height: Height,
-        block_interval: Micros,
-        ledger_time: Micros,
-    ) {
-        let max_height =
-            certified_height + (MAX_LAG / block_interval.max(1)).max(MIN_LAG_BLOCK_COUNT);
-        mempool.update_inputs(|inputs| inputs.is_lagging = context.is_cluster_above(max_height));
-        let validity = context.genesis.parameters.validity_after_us;
-        let (state, expired) = mempool.update_admission(ledger_time.saturating_sub(validity));
-        if std::mem::replace(&mut self.admission, state) != state {
-            context.actions.push(Action::SetAdmission(state));
-        }
-        expired.into_iter().for_each(|digest| self.refuse_pending(context, digest, Refusal::Busy));
     }
 
     /// Refuses every pending request as `NotReady`, in order of arrival.
@@ -434,7 +414,7 @@ impl TerminalService {
         }
     }
 
-    fn refuse_pending(&mut self, context: &mut Context, digest: Digest, reason: Refusal) {
+    pub fn refuse_pending(&mut self, context: &mut Context, digest: Digest, reason: Refusal) {
         for connection in self.take_waiters(&digest) {
             context.send_refusal(connection, digest, reason);
         }
@@ -455,7 +435,7 @@ impl TerminalService {
         }
         self.query_times.record_query(query);
         let signer = Signer { terminal, bank, is_overdue: false, is_administration: false };
-        self.signer_quotas.charge_signer(context, signer, || Ok(()))
+        self.signer_quotas.charge_signer(context, signer)
     }
 
     /// Forgets the pending request `digest`, and returns the connections that waited for it.
@@ -524,7 +504,7 @@ impl TerminalService {
         context: &mut Context,
         block: &Arc<CertifiedBlock>,
         refusals: &[(Digest, Refusal)],
-    ) -> Option<Observation> {
+    ) -> Option<Micros> {
         let (mut recipients, mut arrival_times) = (Vec::new(), Vec::new());
         for (index, entry) in (0..).zip(&block.block.entries) {
             let pending = self.pending.get(&entry.request_digest);
@@ -560,13 +540,7 @@ impl TerminalService {
         }
         (!arrival_times.is_empty()).then(|| {
             let index = arrival_times.len() * IGNORED_WAIT_PERCENT / 100;
-            Observation::RequestLatency {
-                latency_us: context.now - *arrival_times.select_nth_unstable(index).1,
-                is_refusing: self
-                    .admission
-                    .refused_banks
-                    .contains(context.keyring.get_own_bank().0),
-            }
+            context.now - *arrival_times.select_nth_unstable(index).1
         })
     }
 

@@ -7,7 +7,7 @@ use wulan_types::{
     ServerMessage, Signed, StatementProgress, TableRow,
 };
 
-use crate::context::Context;
+use crate::executor::Context;
 use crate::queries::references::StatusQuery;
 use crate::queries::statements::{Bounds, SummaryRead};
 use crate::queries::{Plan, PositionsRead, Read, ReadKind, Reader, create_payment_answer};
@@ -117,9 +117,9 @@ impl TerminalService {
         self.queries.get_deadline()
     }
 
-    /// Answers queued queries from memory, or starts their reads, within their share of the core thread.
+    /// Answers queued queries from memory, or starts their reads, within their share of the executor's thread.
     pub fn serve_queries(&mut self, context: &mut Context, inputs: &ServiceInputs) {
-        self.queries.begin_poll(context.get_tick_interval());
+        self.queries.begin_poll(context.conditions.tick_interval);
         while let Some(admitted) = self.queries.take_due_query(context.now) {
             // A status without a position, such as an expiry or a renewed record, shows no sign of
             // the block that has caused it.
@@ -235,7 +235,7 @@ impl TerminalService {
                 start,
                 row_limit: row_limit.clamp(1, MAX_PAGE_ROWS),
                 is_current,
-                unavailable_heights: context.unavailable_heights.clone(),
+                unavailable_heights: context.conditions.unavailable_heights.clone(),
             })
         };
         let filter_lookup = |lookup| ReadKind::Filtered { access, lookup: Box::new(lookup) };
@@ -345,7 +345,7 @@ impl TerminalService {
             QueryKind::PaymentStatuses { ref subjects } => {
                 inputs.require_current_state()?;
                 let (ledger, height) = (inputs.ledger, inputs.certified_height);
-                let excluded = context.unavailable_heights.clone();
+                let excluded = context.conditions.unavailable_heights.clone();
                 let cache = context.search_cache.clone();
                 return StatusQuery::create_plan(
                     ledger, height, unix_time, access, subjects, excluded, cache,
@@ -361,7 +361,7 @@ impl TerminalService {
                 inputs.require_current_state()?;
                 let (reference, certified_height) = (reference.clone(), inputs.certified_height);
                 let progress = Box::default();
-                let unavailable_heights = context.unavailable_heights.clone();
+                let unavailable_heights = context.conditions.unavailable_heights.clone();
                 match query.kind.find_later_credit() {
                     Some(later) if later.height > certified_height => Err(Refusal::Undecided),
                     Some(later) => {

@@ -1,4 +1,4 @@
-//! Bounds the time that queries take from the core thread, and divides it among the banks.
+//! Bounds the time that queries take from the executor's thread, and divides it among the banks.
 
 use wulan_types::{
     Digest, LedgerTable, MILLISECOND, Micros, NANOS_PER_MICRO, Query, QueryAnswer, QueryKind,
@@ -9,7 +9,7 @@ use super::fair_queue::FairQueue;
 use crate::ConnectionId;
 use crate::queries::Reader;
 
-/// All queries together get the core thread's time divided by this.
+/// All queries together get the executor's thread's time divided by this.
 const CORE_TIME_DIVISOR: u64 = 4;
 /// The core time that an idle period saves. It covers the longest tick.
 const MAX_BURST: Micros = 25 * MILLISECOND;

@@ -9,7 +9,7 @@ use wulan_types::{
 };
 
 use crate::ConnectionId;
-use crate::context::Context;
+use crate::executor::Context;
 
 const REVOKED_KEY_QUERIES_PER_S: u64 = 20;
 
@@ -56,13 +56,8 @@ impl SignerQuotas {
             .ok_or(Refusal::Busy)
     }
 
-    /// Runs `admit` if `signer` has capacity, and charges `signer` if it succeeds.
-    pub fn charge_signer(
-        &mut self,
-        context: &Context,
-        signer: Signer,
-        admit: impl FnOnce() -> Result<(), Refusal>,
-    ) -> Result<(), Refusal> {
+    /// Charges `signer` if it has capacity.
+    pub fn charge_signer(&mut self, context: &Context, signer: Signer) -> Result<(), Refusal> {
         let (now, config) = (context.now, &context.config);
         let terminal = self.terminals.entry(signer.terminal).or_default();
         let bank = (Some(signer.bank) != context.own_bank && !signer.is_administration)
@@ -72,7 +67,7 @@ impl SignerQuotas {
         {
             return Err(Refusal::Busy);
         }
-        admit()?;
+
         terminal.charge_cost(now, compute_cost(1, config.terminal_requests_per_s));
         if let Some(bank) = bank {
             let cost = compute_cost(1, config.foreign_bank_requests_per_s);

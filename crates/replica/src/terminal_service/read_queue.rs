@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use wulan_types::{MILLISECOND, Micros, Refusal, SECOND};
 
 use super::fair_queue::FairQueue;
-use crate::context::Context;
+use crate::executor::Context;
 use crate::job::Task;
 use crate::queries::{Read, Reader};
 

@@ -10,7 +10,7 @@ use wulan_types::{
 
 use super::{ServiceInputs, TerminalService};
 use crate::ConnectionId;
-use crate::context::Context;
+use crate::executor::Context;
 use crate::queries::resolutions::{
     ResolutionRead, ResolutionWait, find_reservation_id, prove_resolutions,
 };

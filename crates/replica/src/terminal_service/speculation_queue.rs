@@ -6,7 +6,7 @@ use wulan_types::{Height, Micros, Refusal, SECOND};
 
 use super::query_queue::AdmittedQuery;
 use super::{ServiceInputs, TerminalService};
-use crate::context::Context;
+use crate::executor::Context;
 use crate::queries::Plan;
 
 /// With the rate of queries, it bounds the queue.

@@ -4,12 +4,11 @@ mod access;
 mod shares;
 mod speculation;
 
-use wulan_mempool::Mempool;
 use wulan_types::testing::TestCluster;
 use wulan_types::*;
 
-use crate::context::Context;
 use crate::executor::BlockExecutor;
+use crate::executor::Context;
 use crate::queries::Read;
 use crate::terminal_service::{
     ReadUsage, ServiceInputs, ServiceLevel, Speculation, TerminalService,
@@ -24,7 +23,7 @@ const REPLAY_CONNECTIONS: std::ops::Range<ConnectionId> = 1..60;
 struct Fixture {
     cluster: TestCluster,
     executor: BlockExecutor,
-    mempool: Mempool,
+
     context: Context,
     terminal_service: TerminalService,
     certified_height: Height,
@@ -54,9 +53,7 @@ impl Fixture {
             ..ReplicaConfig::default()
         };
         let executor = BlockExecutor::from_genesis(&genesis, cluster.committee.cluster_id);
-        let mut mempool = Mempool::new(keyring.clone(), config.mempool.clone(), &[]);
-        mempool.set_producing(0, true);
-        let mut context = Context::new(Setup {
+        let mut context = Context::new(&crate::context::Context::new(Setup {
             node_id: 0,
             bank: Some(wulan_types::BankId(0)),
             secret: [1; 32],
@@ -65,12 +62,11 @@ impl Fixture {
             key_changes: Vec::new(),
             config,
             nonce: Digest::default(),
-        });
+        }));
         context.now = SECOND;
         Self {
             cluster,
             executor,
-            mempool,
             context,
             terminal_service: TerminalService::default(),
             certified_height: 0,
@@ -95,12 +91,11 @@ impl Fixture {
         .unwrap()
     }
 
-    /// Returns whether `request` entered the mempool.
+    /// Returns whether `request` was submitted to the lanes.
     fn submit_request(&mut self, connection: ConnectionId, request: &Request) -> bool {
         let inputs = create_inputs(&self.executor, self.certified_height);
         self.terminal_service.handle_request(
             &mut self.context,
-            &mut self.mempool,
             &inputs,
             connection,
             request.clone(),
@@ -142,19 +137,21 @@ impl Fixture {
 
     /// Puts `request` into a batch that is sealed at `now`, without the terminal service.
     fn seal_request(&mut self, now: Micros, request: &Request) {
-        self.mempool.submit_request(now - SECOND, BankId(0), request.clone()).unwrap();
-        self.mempool.poll(now, &mut self.context.fetches.peers);
-        let sealed: Vec<_> = self.mempool.take_unlogged_batches().collect();
-        self.mempool.handle_batch_synced(now, sealed[0].id);
-        self.mempool.poll(now, &mut self.context.fetches.peers);
+        let batch = Batch::sign(
+            &self.context.keyring,
+            Tip::default(),
+            now,
+            Vec::new(),
+            vec![request.clone()],
+        );
+        self.terminal_service.held_requests.add_batch(batch.into());
     }
 
     /// Certifies a block that refuses `request` in `lane_count` lanes because of its ledger time,
     /// and lets 2 s pass. Returns whether the terminal service has ordered it again.
     fn refuse_in_block(&mut self, request: &Request, lane_count: usize) -> bool {
-        let Self { cluster, executor, mempool, context, terminal_service, .. } = self;
-        *mempool = Mempool::new(context.keyring.clone(), context.config.mempool.clone(), &[]);
-        mempool.set_producing(context.now, true);
+        let Self { cluster, executor, context, terminal_service, .. } = self;
+        context.submissions.clear();
         executor.execute_tentatively(&cluster.committee, Default::default(), Vec::new()).unwrap();
         let parameters = &cluster.genesis.parameters;
         let block = executor.commit_block(&cluster.committee, parameters).unwrap().block;
@@ -167,8 +164,8 @@ impl Fixture {
         );
         context.now += 2 * SECOND;
         let inputs = ServiceInputs { certified_at: context.now, ..create_inputs(executor, 0) };
-        terminal_service.submit_deferred(context, mempool, &inputs);
-        mempool.has_queued_requests()
+        terminal_service.submit_deferred(context, &inputs);
+        !context.submissions.is_empty()
     }
 
     /// Executes and certifies a block of `request`, and returns the connections that get its receipt.
@@ -298,13 +295,13 @@ fn request_in_a_batch_that_never_commits_is_ordered_again_unless_the_ledger_stal
     let request = fixture.sign_request((0, 0), 0, b"");
     fixture.seal_request(SECOND, &request);
     assert!(!fixture.submit_request(TERMINAL_CONNECTION, &request));
-    let Fixture { executor, mempool, context, terminal_service, .. } = &mut fixture;
+    let Fixture { executor, context, terminal_service, .. } = &mut fixture;
     for (now_s, certified_at_s, is_expected) in [(2, 2, false), (3, 2, false), (3, 3, true)] {
         context.now = now_s * SECOND;
         let inputs =
             ServiceInputs { certified_at: certified_at_s * SECOND, ..create_inputs(executor, 0) };
-        terminal_service.submit_deferred(context, mempool, &inputs);
-        assert_eq!(mempool.has_queued_requests(), is_expected);
+        terminal_service.submit_deferred(context, &inputs);
+        assert_eq!(!context.submissions.is_empty(), is_expected);
     }
 }
 
@@ -313,16 +310,15 @@ fn request_is_ordered_again_if_an_idle_peer_may_have_held_ledger_time_back() {
     for is_peer_idle in [false, true] {
         let mut fixture = Fixture::new();
         fixture.context.now = 20 * SECOND;
-        let peer = fixture.context.peers.get_peer_mut(2);
-        (peer.heard_at, peer.progress.is_idle) = (20 * SECOND, is_peer_idle);
+        fixture.context.conditions.has_idle_peer = is_peer_idle;
         let request = fixture.sign_request((0, 0), 20 * SECOND, b"");
         assert!(fixture.submit_request(TERMINAL_CONNECTION, &request));
-        let Fixture { executor, mempool, context, terminal_service, .. } = &mut fixture;
-        mempool.poll(context.now, &mut context.fetches.peers);
+        let Fixture { executor, context, terminal_service, .. } = &mut fixture;
+        context.submissions.clear();
         context.now += 2 * SECOND;
         let inputs = ServiceInputs { certified_at: context.now, ..create_inputs(executor, 0) };
-        terminal_service.submit_deferred(context, mempool, &inputs);
-        assert_eq!(mempool.has_queued_requests(), is_peer_idle);
+        terminal_service.submit_deferred(context, &inputs);
+        assert_eq!(!context.submissions.is_empty(), is_peer_idle);
     }
 }
 
@@ -472,50 +468,6 @@ fn recent_blocks_with_large_entries_are_bounded_in_bytes() {
     }
     let byte_count = fixture.terminal_service.get_recent_blocks().len() * 8 * ADDRESS_BYTES;
     assert!((64 << 20..=128 << 20).contains(&byte_count), "{byte_count} bytes");
-}
-
-/// A block from before an outage can be certified seconds before the lanes start again.
-#[test]
-fn requests_wait_for_several_blocks_while_ledger_time_is_stale() {
-    let mut fixture = Fixture::new();
-    fixture.certify_request(&fixture.sign_request((0, 0), SECOND, b""));
-    let block = fixture.terminal_service.get_recent_blocks()[0].block.clone();
-    let mut detector = crate::idle::IdleDetector::new(4);
-    let Fixture { context, mempool, executor, .. } = &mut fixture;
-    let states = [10, 12, 13, 14, 15].map(|second| {
-        context.now = second * SECOND;
-        detector.handle_certified(context, mempool, &executor.state, &block, &mut Vec::new());
-        detector.is_ledger_time_stale(context, &executor.state)
-    });
-    assert_eq!(states, [true, true, true, true, false]);
-}
-
-/// The stall is shorter than 3 s, but long enough for a block to refuse a new request.
-#[test]
-fn requests_wait_after_a_short_stall_only_if_the_lanes_of_a_quorum_did_not_run() {
-    for (live_peer_count, check_interval, is_stale) in
-        [(2, SECOND / 2, false), (1, SECOND / 2, true), (2, 5 * SECOND / 2, true)]
-    {
-        let mut fixture = Fixture::new();
-        fixture.certify_request(&fixture.sign_request((0, 0), SECOND, b""));
-        let block = fixture.terminal_service.get_recent_blocks()[0].block.clone();
-        let mut detector = crate::idle::IdleDetector::new(4);
-        let Fixture { context, mempool, executor, .. } = &mut fixture;
-        detector.record_activity(context);
-        detector.handle_certified(context, mempool, &executor.state, &block, &mut Vec::new());
-        let activity = crate::idle::Activity {
-            stalled_lane_count: 0,
-            has_pending_work: false,
-            needs_time: false,
-            unresponsive_member_count: 0,
-        };
-        for now in (SECOND..=7 * SECOND / 2).step_by(check_interval as usize) {
-            context.now = now;
-            (1..=live_peer_count).for_each(|id| context.peers.get_peer_mut(id).heard_at = now);
-            detector.check_activity(context, mempool, &executor.state, &activity);
-        }
-        assert_eq!(detector.is_ledger_time_stale(context, &executor.state), is_stale);
-    }
 }
 
 /// See `journal/bugs/k26-shared-limits.md`.

@@ -15,8 +15,9 @@ use super::requests::{choose_peer, send_request};
 use super::stored_chunks::StoredChunks;
 use super::tags::{FetchKind, FetchTag, Piece};
 use crate::certifier::Certifier;
+use crate::chain::ChainState;
 use crate::context::Context;
-use crate::executor::BlockExecutor;
+use crate::executor::Input;
 use crate::job::Task;
 use crate::{TransferRequest, TransferResponse};
 
@@ -95,15 +96,11 @@ impl SnapshotFetch {
 
     /// Follows the replica's heights. Executed blocks whose certificates all peers have pruned
     /// become final only through a snapshot that covers them.
-    pub fn set_progress(&mut self, now: Micros, executor: &BlockExecutor, certifier: &Certifier) {
+    pub fn set_progress(&mut self, now: Micros, state: &ChainState, certifier: &Certifier) {
         self.is_stalled = now >= certifier.certified_at + STALL_TIMEOUT;
-        self.executed_height = executor.state.height;
+        self.executed_height = state.height;
         self.known_height =
             if self.is_stalled { certifier.certified_height } else { self.executed_height };
-    }
-
-    pub fn is_installing(&self) -> bool {
-        self.fetch.as_ref().is_some_and(|fetch| fetch.is_installing)
     }
 
     pub fn get_stored_chunks(&self) -> Option<StoredChunks> {
@@ -139,12 +136,7 @@ impl SnapshotFetch {
     }
 
     /// Asks for a snapshot above the own height, or for its chunks, or installs it.
-    pub fn advance_fetch(
-        &mut self,
-        context: &mut Context,
-        executor: &BlockExecutor,
-        may_install: bool,
-    ) {
+    pub fn advance_fetch(&mut self, context: &mut Context, may_install: bool) {
         let (now, known_height) = (context.now, self.known_height);
         self.fetch.take_if(|fetch| {
             let is_stalled =
@@ -170,13 +162,7 @@ impl SnapshotFetch {
                 byte_count = download.received_bytes,
                 "fetched the chunks of a snapshot"
             );
-            context.run_task(Task::InstallSnapshot(
-                fetch.certificate.clone(),
-                context.genesis.clone(),
-                context.config.supported_rules_version,
-                context.key_history.get_change_count(),
-                executor.ledger.share_stored_references(),
-            ));
+            context.send_input(Input::LoadSnapshot(fetch.certificate.clone()));
         }
     }
 
@@ -234,11 +220,11 @@ impl SnapshotFetch {
     pub fn handle_certificate(
         &mut self,
         context: &mut Context,
-        executor: &BlockExecutor,
+        state: &ChainState,
         author: Author,
         response: TransferResponse,
     ) {
-        let (now, from, state) = (context.now, author.member, &executor.state);
+        let (now, from) = (context.now, author.member);
         match response {
             TransferResponse::SnapshotCertificate(certificate)
                 if certificate.manifest.height > self.known_height
@@ -331,18 +317,15 @@ impl SnapshotFetch {
         });
     }
 
-    /// Starts the download, and a job that meanwhile finds the `missing` chunks that `executor` has.
+    /// Starts the download, and a job that meanwhile finds the `missing` chunks that the ledger has.
     pub fn handle_chunks_linked(
         &mut self,
         context: &mut Context,
-        executor: &BlockExecutor,
         height: Height,
         missing: BTreeSet<u32>,
     ) {
         if let Some(fetch) = self.get_fetch_at(height).filter(|fetch| fetch.download.is_none()) {
-            let pages =
-                executor.ledger.share_pages(fetch.certificate.block.header.ledger_time).into();
-            context.run_task(Task::StorePages(fetch.certificate.clone(), missing.clone(), pages));
+            context.send_input(Input::StorePages(fetch.certificate.clone(), missing.clone()));
             fetch.download = Some(ChunkDownload::new(fetch.certificate.clone(), missing));
         }
     }

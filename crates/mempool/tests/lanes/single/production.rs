@@ -31,14 +31,15 @@ fn own_batch_is_paced_and_leaves_only_after_its_sync() {
     fixture.mempool.handle_connected(fixture.now, 1);
     fixture.mempool.submit_control(fixture.now, Control::Complaint { epoch: 0, leader: 1 });
     assert_eq!(fixture.run_iteration(MILLISECOND).sent, []);
-    assert!(!fixture.mempool.holds_request(&request));
+    assert!(fixture.mempool.take_spreading_batches().is_empty());
     fixture.mempool.handle_batch_synced(fixture.now, id);
     let outputs = fixture.run_iteration(MILLISECOND);
     assert_eq!((outputs.sent, outputs.sealed.len()), (vec![id], 0));
     assert_eq!(fixture.run_iteration(3 * MILLISECOND).sealed[0].controls.len(), 1);
-    assert!(fixture.mempool.holds_request(&request));
-    fixture.advance_lane(0, id.get_tip(), false);
-    assert!(!fixture.mempool.holds_request(&request));
+    for expected_ids in [vec![id], vec![]] {
+        let batches = fixture.mempool.take_spreading_batches();
+        assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch.id)), expected_ids);
+    }
 }
 
 #[test]

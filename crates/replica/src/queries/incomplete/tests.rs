@@ -8,7 +8,7 @@ use wulan_types::{ReplicaId, SECOND, Tip};
 
 use super::*;
 use crate::context::Context;
-use crate::history::History;
+use crate::history::{History, PayloadCollector};
 use crate::transfer::download_tests::{create_context, create_member_context};
 use crate::transfer::{FetchTag, TransferServer, take_request};
 use crate::{Action, PeerMessage, TransferRequest, TransferResponse};
@@ -83,7 +83,12 @@ fn count_fetched_blocks(reader: BankId, bytes_per_s: u64) -> u64 {
         (1..10).for_each(|peer| context.peers.get_peer_mut(peer).heard_at = now);
         if now % BLOCK_INTERVAL == 0 {
             let block = create_bare_block(1 + now / BLOCK_INTERVAL, Vec::new());
-            history.add_block(&context, &block.into(), vec![share.clone()]);
+            let payloads = PayloadCollector::default().add_block(
+                &crate::executor::Context::new(&context),
+                &block.into(),
+                std::slice::from_ref(&share),
+            );
+            history.add_block(now, payloads.unwrap());
             owner.server.handle_executed(&owner.context, std::slice::from_ref(&batch));
         }
         for action in std::mem::take(&mut context.actions) {

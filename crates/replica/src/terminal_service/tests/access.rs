@@ -6,7 +6,7 @@ use wulan_storage::file_system::{FileSystem, SimulatedFileSystem};
 use wulan_storage::{Recovery, SteppedLog, Storage, StorageConfig};
 
 use super::*;
-use crate::job::TaskResult;
+use crate::job::{ExecutorResult, TaskResult};
 
 /// Account 0 of bank 0 pays it to account 0 of bank 1, in the open day.
 const AMOUNT: u64 = 765_432;
@@ -188,7 +188,9 @@ impl StoredFixture {
                 }
                 Action::Reply { .. } => return None,
                 Action::Run(job) => {
-                    let TaskResult::Read(usage, outcome) = job.run(&*self.store).unwrap().0 else {
+                    let TaskResult::ForExecutor(ExecutorResult::Read(usage, outcome)) =
+                        job.run(&*self.store).unwrap().0
+                    else {
                         continue;
                     };
                     service.finish_read(context, usage, outcome);

@@ -1,4 +1,4 @@
-//! The banks' shares of the core thread and of the threads that read.
+//! The banks' shares of the executor's thread and of the threads that read.
 
 use super::*;
 use crate::queries::ReadOutcome;
@@ -65,7 +65,7 @@ fn burst_of_queries_gets_a_bounded_part_of_the_core_and_yields_to_other_banks() 
         terminal_service.serve_queries(context, &create_inputs(executor, 0));
     }
     assert_eq!(answers.len() + busy_count, 18_001);
-    // Each takes 1 ms of the core thread.
+    // Each takes 1 ms of the executor's thread.
     for (answer_count, &(time, _)) in (0..).zip(&answers) {
         assert!(answer_count <= 25 + time / (4 * MILLISECOND), "{answer_count} after {time} µs");
     }

@@ -2,33 +2,27 @@
 
 use std::sync::Arc;
 
-use wulan_types::{Batch, Record};
+use wulan_types::Batch;
 
-use crate::Action;
-use crate::context::Context;
-use crate::executor::BlockExecutor;
+use super::{BlockExecutor, Context};
 use crate::job::Task;
 
 /// Leaves a thread for the read that a block waits for.
 const MAX_JOB_COUNT: usize = 2;
 
 #[derive(Default)]
-pub(crate) struct Prefetcher {
+pub(super) struct Prefetcher {
     /// They wait for a job, which takes them all.
     batches: Vec<Arc<Batch>>,
     job_count: usize,
 }
 
 impl Prefetcher {
-    /// Due once, after a poll has produced its actions.
-    pub fn prefetch_batches(&mut self, context: &mut Context, executor: &BlockExecutor) {
-        for action in &context.actions {
-            if let Action::Append(Record::Batch(batch)) = action
-                && batch.requests.iter().any(|request| request.operation.get_reference().is_some())
-            {
-                self.batches.push(batch.clone());
-            }
-        }
+    pub fn add_batch(&mut self, batch: Arc<Batch>) {
+        self.batches.push(batch);
+    }
+
+    pub fn start_job(&mut self, context: &mut Context, executor: &BlockExecutor) {
         self.batches.retain(|batch| {
             batch.id.position > executor.state.get_member(batch.id.lane).executed.position
         });
