@@ -112,3 +112,21 @@ We tried that with a launcher that used Landlock to deny reading the three files
 But Landlock only grants, and a grant for a directory covers all its files. So each other file of the home needs its own grant, which does not pass to a file that replaces it.
 After a renewal of `api.crt` by a rename, SIGHUP logged "Permission denied" and kept the old certificate; without the launcher it loaded the new one. That breaks another documented step, and `genesis.changes.json` is replaced likewise.
 A privileged parent that passes such files to the replica could avoid that. It is a new process model, and would still leave the keys to a break-in through any other program of that user or of root.
+
+## Release 0.7.0: the choices are required
+
+The sections above declined each fix because it broke a documented command. This release breaks them, and gives the step.
+
+| | Now | What stays |
+|---|---|---|
+| D1 | `transfer` and Python's `sign_transfer` need a reference, or `--allow-unreferenced`. | A reference without a date is safe for 7 days only. HTTP and Rust callers choose an operation, which is explicit already. |
+| B812 | A new list without a `reference` column needs `--derive-references`. A declared list needs nothing, so a half-paid one can be finished. | With the option, a copy under a new id and date equals a new list. |
+| D22 | Beyond loopback, `keygen` needs `--bank-keys` outside the home, and `init` and `start` refuse a home with an admin, terminal, reading or tag key. | Under a genesis from before rules version 7, `start` only warns, since existing homes must open. No command can keep a key off a machine. |
+| K5 | Beyond loopback, a new config needs `--marker-file` or `--without-marker`. | Existing configs are unchanged. |
+| D23 | Under rules version 7, replaced keys end after 3 minutes. The SDKs use no directory that is older than 2 minutes, and a request lasts 30 s. | No option lengthens that, so the files must reach the terminals before `publish-keys`. |
+| D26 | A gateway needs `--client-name` or `--any-client-name`. | |
+
+- **Rejecting unreferenced transfers in the ledger** would also cover HTTP. It needs a permission for each key, and would stop the lab's scenarios and every terminal that stores signed requests instead, which is safe.
+- **Making `reference=None` the explicit choice in Python** was simpler, but a lookup that finds no reference would pass it silently.
+- **Both choices are also environment variables**, so that an existing script needs no edit, and can run against two releases.
+- **The usual check of a server's name** would let `*.bank.example` pass for the hub, so the gateway compares the certificate's DNS names as text.

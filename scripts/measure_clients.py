@@ -88,7 +88,7 @@ def write_payments(path, count):
 
 
 def measure_single_calls(network, client):
-    transfer = ["transfer", "--from", "0-1", "--to", "1-1", "--amount", 1]
+    transfer = ["transfer", "--from", "0-1", "--to", "1-1", "--amount", 1, "--allow-unreferenced"]
     report_latency("Python, one transfer", lambda: pay_in_python(client, [("0-1", "1-1", 1)]))
     report_latency("HTTP, one transfer", lambda: pay_over_http(network, sign_transfers(client, 1)))
     report_latency("wulan transfer", lambda: run_command(network, *transfer))
@@ -147,7 +147,7 @@ if __name__ == "__main__":
     parser.add_argument("--history", type=int, default=0, help="transfers to add before the reads")
     history_count = parser.parse_args().history
     with tempfile.TemporaryDirectory() as directory, run_cluster(Path(directory)) as network:
-        client = network.create_client()
+        client = network.create_client(allow_unreferenced=True)
         measure_single_calls(network, client)
         measure_files(network)
         measure_bulk_calls(network, client)

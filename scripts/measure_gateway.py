@@ -105,6 +105,7 @@ class Run:
     def start_gateway(self, bank: int) -> subprocess.Popen[bytes]:
         command = [BUILD_DIRECTORY / "wulan", "gateway", "--genesis", self.genesis_path]
         command += ["--listen", GATEWAY_ADDRESSES[bank], "--client-ca", self.directory / "hub.pem"]
+        command.append("--any-client-name")
         command += ["--tls-certificate", self.directory / "gateway.pem"]
         command += ["--tls-key", self.directory / "gateway.key"]
         command += ["--key", self.write_key("terminal", bank)]

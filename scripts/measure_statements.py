@@ -37,7 +37,8 @@ FILE_NUMBERS = itertools.count()
 def send_transfers(bank, count):
     """Debit accounts by a Zipf distribution, so that account 0 pays 13% and account 999 0.013%."""
     cluster, key = wulan.read_cluster("genesis.json"), wulan.read_key(f"bank-{bank}/terminal.key")
-    client, weights = wulan.Client(cluster, key), [1 / rank for rank in range(1, 1_001)]
+    client = wulan.Client(cluster, key, allow_unreferenced=True)
+    weights = [1 / rank for rank in range(1, 1_001)]
     while count > 0:
         numbers = random.choices(range(1_000), weights, k=min(count, CHUNK_TRANSFERS))
         requests = [

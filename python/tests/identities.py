@@ -10,7 +10,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 DAY = datetime.timedelta(1)
 
 
-def write_identity(path, issuer_path=None, validity=DAY):
+def write_identity(path, issuer_path=None, validity=DAY, dns_name="hub.bank.example"):
     """Write a key and its certificate into one file. By default it is self-signed."""
     key, now = ec.generate_private_key(ec.SECP256R1()), datetime.datetime.now(datetime.UTC)
     name, issuer_name = (
@@ -22,7 +22,9 @@ def write_identity(path, issuer_path=None, validity=DAY):
     builder = x509.CertificateBuilder(
         issuer_name, name, key.public_key(), 1, now - DAY, now + validity
     )
-    builder = builder.add_extension(x509.SubjectAlternativeName([address]), False)
+    builder = builder.add_extension(
+        x509.SubjectAlternativeName([address, x509.DNSName(dns_name)]), False
+    )
     encoding, key_format = serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8
     path.touch(0o600)
     path.write_bytes(

@@ -402,7 +402,15 @@ def test_without_encryption_no_name_reaches_the_ledger(tmp_path):
 
 def test_only_a_hub_with_a_certificate_can_call(network, tmp_path):
     server, hub, other = (write_identity(tmp_path / f"{n}.pem") for n in ("server", "hub", "other"))
-    options = ["--tls-certificate", server, "--tls-key", server, "--client-ca", hub]
+    options = [
+        "--tls-certificate",
+        server,
+        "--tls-key",
+        server,
+        "--client-ca",
+        hub,
+        "--any-client-name",
+    ]
     with run_gateway(network, *options) as url:
         for identity in (None, other, hub):
             context = ssl.create_default_context(cafile=server)
@@ -419,7 +427,15 @@ def test_sighup_replaces_the_authority_of_the_hubs(network, tmp_path):
     server, old, new = (write_identity(tmp_path / f"{n}.pem") for n in ("server", "old", "new"))
     authority_path = tmp_path / "authority.pem"
     authority_path.write_text(old.read_text())
-    options = ["--tls-certificate", server, "--tls-key", server, "--client-ca", authority_path]
+    options = [
+        "--tls-certificate",
+        server,
+        "--tls-key",
+        server,
+        "--client-ca",
+        authority_path,
+        "--any-client-name",
+    ]
     with run_gateway_process(network, *options) as (url, gateway):
 
         def is_admitted(identity):
@@ -444,6 +460,11 @@ def test_a_gateway_with_unsafe_or_unusable_options_ends(network, tmp_path, capfd
     for key_path, options, expected in [
         (network.key_path, ["--bank", 0], "--without-tls"),
         (network.key_path, ["--tls-certificate", "a", "--tls-key", "b"], "--client-ca"),
+        (
+            network.key_path,
+            ["--tls-certificate", "a", "--tls-key", "b", "--client-ca", "c"],
+            "--client-name",
+        ),
         (network.key_path, ["--without-tls", "--bank", 1], "another bank"),
         (tmp_path / "terminal.key", [], "reading key"),
     ]:

@@ -28,7 +28,10 @@ def run_tls_gateway(network, directory, *identities):
     server, authorities = write_identity(directory / "server.pem"), directory / "authorities.pem"
     authorities.write_text("".join(path.read_text() for path in identities))
     options = ["--tls-certificate", server, "--tls-key", server, "--client-ca", authorities]
-    with run_gateway_process(network, *options) as (url, process):
+    with run_gateway_process(network, *options, "--client-name", "hub.bank.example") as (
+        url,
+        process,
+    ):
         yield int(url.rsplit(":", 1)[1]), process
 
 
@@ -69,6 +72,17 @@ def test_a_stream_ends_with_its_authority_and_others_go_on(network, tmp_path):
         )
         assert any(b"later" in line for line in new_stream)
         new_stream.close()
+
+
+def test_only_a_certificate_with_the_hubs_name_can_call(network, tmp_path):
+    authority = write_identity(tmp_path / "authority.pem")
+    with run_tls_gateway(network, tmp_path, authority) as (port, _):
+        with open_stream(port, write_identity(tmp_path / "hub.pem", authority)) as stream:
+            assert stream.status == 200
+        for name in ("mail.bank.example", "*.bank.example"):
+            identity = write_identity(tmp_path / "other.pem", authority, dns_name=name)
+            with pytest.raises(OSError):
+                open_stream(port, identity)
 
 
 def test_an_emptied_file_revokes_the_only_authority(network, tmp_path):

@@ -89,6 +89,9 @@ class Client:
     until 15 s past its expiry and a read 10 s.
 
     It encrypts and decrypts remittances. The two key files default to those beside the key's file.
+
+    It signs a transfer without a reference only with `allow_unreferenced`, which defaults to
+    whether the environment has WULAN_ALLOW_UNREFERENCED=1.
     """
 
     def __init__(
@@ -100,7 +103,11 @@ class Client:
         timeout_s: float | None = None,
         reading_key_file: str | os.PathLike[str] | None = None,
         tag_key_file: str | os.PathLike[str] | None = None,
+        allow_unreferenced: bool | None = None,
     ) -> None:
+        if allow_unreferenced is None:
+            allow_unreferenced = os.environ.get("WULAN_ALLOW_UNREFERENCED") == "1"
+        self._allows_unreferenced = allow_unreferenced
         self._terminal = Terminal(cluster, key, replica, timeout_s, reading_key_file, tag_key_file)
 
     def sign_transfer(
@@ -123,9 +130,14 @@ class Client:
         `accepted_at`, which makes it an instant payment; otherwise for 7 days by default. It does
         not settle after `deadline`. With `is_rejection_final`, retries get the first rejection.
 
-        Without a reference, store the request before submitting it, and never sign the payment
-        again while its result is not final.
+        Without a reference, which needs the client's `allow_unreferenced`, store the request before
+        submitting it, and never sign the payment again while its result is not final.
         """
+        if reference is None and not self._allows_unreferenced:
+            raise ValueError(
+                "reference is None, so signing this payment again would pay again; pass its "
+                "reference and date, or create the client with allow_unreferenced=True"
+            )
         _check_amount(amount)
         data = _encode_remittance(remittance)
         terms = _convert_terms(date, accepted_at, deadline, is_rejection_final)

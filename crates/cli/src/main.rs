@@ -21,7 +21,7 @@ use tokio::runtime::Runtime;
 use wulan_types::{FundingDirection, ReturnReason};
 
 use crate::admin::{agents, currency, liquidity, members, participants};
-use crate::cluster::{encryption, setup, status, testnet};
+use crate::cluster::{encryption, home_safety, setup, status, testnet};
 use crate::history::{
     archive, audit, positions, queries, rebuild_data, reference_search, statement,
 };
@@ -171,6 +171,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Init(arguments) => setup::run_init(arguments, printer),
         Command::Register(command) => participants::run_register(command, printer),
         Command::Start(arguments) => {
+            home_safety::check_reachable_home(&arguments.home_directory, printer)?;
             wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
                 .map(|()| Exit::Success)
         }

@@ -4,8 +4,9 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    BankId, DecodeError, EncryptionKeys, KEY_GRACE_PERIOD, KeyDirectory, KeySlot, Micros,
-    PublishedKeys, ReadingKey, Refusal, Rejection, Request, TAG_GENERATION_COUNT,
+    BankId, DecodeError, EncryptionKeys, KEY_GRACE_PERIOD, KeyDirectory, KeySlot,
+    LONG_KEY_GRACE_PERIOD, Micros, PublishedKeys, ReadingKey, Refusal, Rejection, Request,
+    TAG_GENERATION_COUNT,
 };
 
 use crate::limits::require_condition;
@@ -50,7 +51,9 @@ impl State {
     }
 
     fn compute_key_expiry(&self, is_revoked: bool) -> Micros {
-        if is_revoked { 0 } else { self.totals.ledger_time.saturating_add(KEY_GRACE_PERIOD) }
+        let is_short = self.rules.shortens_key_grace_period;
+        let grace_period = if is_short { KEY_GRACE_PERIOD } else { LONG_KEY_GRACE_PERIOD };
+        if is_revoked { 0 } else { self.totals.ledger_time.saturating_add(grace_period) }
     }
 
     pub fn publish_keys(

@@ -40,7 +40,7 @@ mod violators;
 mod workers;
 
 pub use activity::{ChangeTracker, EventKind, TimelineEvent};
-pub use api::{create_tls_acceptor, watch_acceptor};
+pub use api::{TrustedClients, create_tls_acceptor, watch_acceptor};
 pub use archive::{create_archive, has_archive, open_imported_archive, run_archive, start_archive};
 pub use clock::get_unix_time;
 pub use codes::get_code;

@@ -77,7 +77,7 @@ pub enum AdminCommand {
     },
     /// Publish the latest keys of reading.key and tag.key, once the bank's terminals have both files
     PublishKeys {
-        /// Refuse the previous keys at once, and not after an hour
+        /// Refuse the previous keys at once, and not after 3 minutes
         #[arg(long)]
         revoke: bool,
         #[command(flatten)]

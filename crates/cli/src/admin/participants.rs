@@ -113,7 +113,7 @@ fn register_node(arguments: NodeArguments, printer: Printer) -> Result<Exit> {
     let value =
         NewNode { node, bank, signing_key, transport_key, addresses: addresses.into_addresses()? };
     check_new_node(&cluster, &value)?;
-    let config_text = render_config(*cluster.get_id(), &value.addresses, operator_address)?;
+    let config_text = render_config(*cluster.get_id(), &value.addresses, operator_address, None)?;
     create_home_with_config_text(directory, cluster.get_genesis(), &secrets, &config_text)?;
     wulan_node::Home::get_public_change_file(directory)
         .store_history(&cluster.get_key_history())?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
-use std::path::{Path, PathBuf};
+use std::path::{Path, PathBuf, absolute};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::{ArgGroup, Args};
@@ -16,6 +16,7 @@ use wulan_types::{
 
 use crate::HomeArguments;
 use crate::cluster::encryption::{create_encryption_keys, run_key_addition};
+use crate::cluster::home_safety::check_home_keys;
 use crate::cluster::token::TokenArguments;
 use crate::files::{GenesisFile, read_json_file, write_json_file};
 use crate::output::{Exit, Printer, format_table};
@@ -24,14 +25,19 @@ use crate::payments::references::{RateArguments, describe_initial_rates, parse_t
 const CONFIG_TEMPLATE: &str = include_str!("../../../../deploy/config.toml");
 pub const REPLICA_KEY_FILE: &str = "replica.key";
 pub const ADMIN_KEY_FILE: &str = "admin.key";
+const CONFIG_FILE: &str = "config.toml";
 const MEMBER_FILE: &str = "member.json";
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("kind").required(true).args(["home", "terminal", "reading_key", "tag_key"])))]
 pub struct KeygenArguments {
-    /// Create replica.key, admin.key, reading.key, tag.key and the public member.json in this directory
+    /// Create replica.key and the public member.json in this directory
     #[arg(long, value_name = "DIRECTORY", requires_all = ["name", "peer_address", "client_address"])]
     home: Option<PathBuf>,
+    /// Create admin.key, reading.key and tag.key in this directory, which must stay off the replica's
+    /// machine [default: --home, if both addresses are on loopback]
+    #[arg(long, value_name = "DIRECTORY", requires = "home")]
+    bank_keys: Option<PathBuf>,
     /// The bank's name
     #[arg(long, conflicts_with = "terminal")]
     name: Option<String>,
@@ -100,6 +106,13 @@ pub struct InitArguments {
     /// Where to serve metrics, health checks and the dashboard
     #[arg(long, value_name = "IP:PORT", default_value_t = NodeConfig::default().operator_listen_address)]
     operator_address: SocketAddr,
+    /// A file on a volume that no backup or snapshot restores, by which the replica detects an old copy
+    /// of its data. Beyond loopback, a new config.toml needs this or --without-marker
+    #[arg(long, value_name = "FILE")]
+    marker_file: Option<PathBuf>,
+    /// Have no marker. A replica whose volume is then restored can contradict its own votes
+    #[arg(long, conflicts_with = "marker_file")]
+    without_marker: bool,
 }
 
 pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> {
@@ -119,20 +132,30 @@ pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> 
             name: Some(name),
             peer_address: Some(peer_address),
             client_address: Some(client_address),
+            bank_keys,
             token,
             ..
         } => {
+            let is_local = are_on_loopback([&peer_address, &client_address])?;
+            let key_directory = bank_keys.unwrap_or_else(|| directory.clone());
+            ensure!(
+                is_local || !absolute(&key_directory)?.starts_with(absolute(&directory)?),
+                "--bank-keys must name a directory outside --home, since whoever breaks into the replica could pay with the bank's keys"
+            );
+            let directories = [directory.as_path(), &key_directory];
             let (member, _) =
-                create_member(&directory, name, peer_address, client_address, &token)?;
+                create_member(directories, name, peer_address, client_address, &token)?;
             write_json_file(&directory.join(MEMBER_FILE), &member)?;
             let text = format!(
                 "Created in {}:\n  \
                  {MEMBER_FILE}  public: send it to the other banks\n  \
-                 {REPLICA_KEY_FILE}  secret: stays on the replica's machine; back it up\n  \
-                 {ADMIN_KEY_FILE}    secret: move it off the replica's machine\n  \
-                 reading.key  secret: move it to the terminals that read remittances; back it up\n  \
-                 tag.key      secret: move it to the terminals that pay; back it up",
-                directory.display()
+                 {REPLICA_KEY_FILE}  secret: stays on the replica's machine; back it up\n\
+                 Created in {}, to be kept off the replica's machine and backed up:\n  \
+                 {ADMIN_KEY_FILE}    secret: manages accounts and terminals, and can pay\n  \
+                 reading.key  secret: for the terminals that read remittances\n  \
+                 tag.key      secret: for the terminals that pay",
+                directory.display(),
+                key_directory.display()
             );
             printer.print_result(&member, &text);
         }
@@ -143,9 +166,9 @@ pub fn run_keygen(arguments: KeygenArguments, printer: Printer) -> Result<Exit> 
     Ok(Exit::Success)
 }
 
-/// Writes a new replica key and admin key to `directory`, and returns the member that they define.
+/// Writes a new replica key and the bank's keys, and returns the member that they define.
 pub fn create_member(
-    directory: &Path,
+    [home_directory, key_directory]: [&Path; 2],
     name: String,
     peer_address: String,
     client_address: String,
@@ -154,14 +177,14 @@ pub fn create_member(
     check_member_fields(&name, [&peer_address, &client_address])?;
     let [reading_file, tag_file] =
         [SecretKind::Reading, SecretKind::Tag].map(SecretKind::get_file_name);
-    for path in [REPLICA_KEY_FILE, ADMIN_KEY_FILE, MEMBER_FILE, reading_file, tag_file]
-        .map(|file| directory.join(file))
-    {
+    let home_paths = [REPLICA_KEY_FILE, MEMBER_FILE].map(|file| home_directory.join(file));
+    let key_paths = [ADMIN_KEY_FILE, reading_file, tag_file].map(|file| key_directory.join(file));
+    for path in home_paths.iter().chain(&key_paths) {
         ensure!(!path.exists(), "{} exists, and is never overwritten", path.display());
     }
-    let admin_key = token.create_key(&directory.join(ADMIN_KEY_FILE))?;
+    let admin_key = token.create_key(&key_directory.join(ADMIN_KEY_FILE))?;
     let secrets = ReplicaSecrets::generate_keys(None);
-    secrets.write_file(&directory.join(REPLICA_KEY_FILE))?;
+    secrets.write_file(&home_directory.join(REPLICA_KEY_FILE))?;
     let (signing_key, transport_key) = secrets.derive_public_keys();
     let member = Member {
         name,
@@ -172,7 +195,7 @@ pub fn create_member(
         client_address,
         accounts: Vec::new(),
         terminals: Vec::new(),
-        encryption_keys: Some(create_encryption_keys(directory)?),
+        encryption_keys: Some(create_encryption_keys(key_directory)?),
     };
     Ok((member, secrets))
 }
@@ -200,6 +223,11 @@ pub fn derive_listen_address(address: &str) -> Result<SocketAddr> {
         _ => Ipv4Addr::UNSPECIFIED.into(),
     };
     Ok(SocketAddr::new(ip, port))
+}
+
+fn are_on_loopback(addresses: [&str; 2]) -> Result<bool> {
+    let [peer, client] = addresses.map(derive_listen_address);
+    Ok(peer?.ip().is_loopback() && client?.ip().is_loopback())
 }
 
 /// Like [`derive_listen_address`], but accepts both families for a name that has an IPv6 address.
@@ -301,14 +329,23 @@ pub fn run_init(arguments: InitArguments, printer: Printer) -> Result<Exit> {
     let owner = bank
         .zip(name)
         .map_or(format!("node {node}"), |(bank, name)| format!("bank {bank} ({name})"));
-    let config_text = render_config(cluster_id, &addresses, arguments.operator_address)?;
-    create_home_with_config_text(home_directory, genesis, &secrets, &config_text)?;
-    Home::get_public_change_file(home_directory).store_history(&history)?;
-    if home_directory.join(SecretKind::Reading.get_file_name()).exists() {
-        printer.print_note(
-            "note: the replica reads neither reading.key nor tag.key; move both off its machine",
+    let has_config = home_directory.join(CONFIG_FILE).exists();
+    ensure!(
+        !has_config || arguments.marker_file.is_none(),
+        "{CONFIG_FILE} exists, and is never overwritten; set storage.marker_file in it"
+    );
+    if !are_on_loopback([&addresses.peer_address, &addresses.client_address])? {
+        check_home_keys(home_directory)?;
+        ensure!(
+            has_config || arguments.marker_file.is_some() || arguments.without_marker,
+            "--marker-file is missing, so this replica could contradict its votes after a restore of its volume; name a file on another volume, or pass --without-marker"
         );
     }
+    let marker_file = arguments.marker_file.map(absolute).transpose()?;
+    let config_text =
+        render_config(cluster_id, &addresses, arguments.operator_address, marker_file.as_deref())?;
+    create_home_with_config_text(home_directory, genesis, &secrets, &config_text)?;
+    Home::get_public_change_file(home_directory).store_history(&history)?;
     let text = format!(
         "{0} is the home of {owner} in cluster {cluster_id}.\nRun: wulan start --home {0}",
         home_directory.display()
@@ -325,16 +362,24 @@ pub fn render_config(
     cluster_id: Digest,
     addresses: &Addresses,
     operator_address: SocketAddr,
+    marker_file: Option<&Path>,
 ) -> Result<String> {
-    let values = [
+    let mut values = vec![
         ("cluster_id", cluster_id.to_string()),
         ("peer_listen_address", resolve_listen_address(&addresses.peer_address)?.to_string()),
         ("client_listen_address", resolve_listen_address(&addresses.client_address)?.to_string()),
         ("operator_listen_address", operator_address.to_string()),
     ];
-    let render_line = |line: &str| match values.iter().find(|(key, _)| line.starts_with(key)) {
-        Some((key, value)) => format!("{key} = \"{value}\"\n"),
-        None => format!("{line}\n"),
+    if let Some(path) = marker_file {
+        values.push(("marker_file", path.to_str().context("--marker-file is not UTF-8")?.into()));
+    }
+    let render_line = |line: &str| {
+        let name = line.trim_start_matches("# ").split(" = ").next();
+        match values.iter().find(|(key, _)| name == Some(key)) {
+            // A JSON string is a TOML string.
+            Some((key, value)) => format!("{key} = {}\n", json!(value)),
+            None => format!("{line}\n"),
+        }
     };
     Ok(CONFIG_TEMPLATE.lines().map(render_line).collect())
 }

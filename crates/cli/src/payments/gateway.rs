@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use wulan_gateway::{ListenerOptions, TerminalOptions, TlsFiles, serve_hub};
-use wulan_node::{LogFormat, flush_log, start_logging};
+use wulan_node::{LogFormat, TrustedClients, flush_log, start_logging};
 use wulan_payment_file::iso20022::AccountMap;
 use wulan_types::BankId;
 
@@ -16,19 +16,26 @@ use crate::terminal::TerminalArguments;
 
 #[derive(Args)]
 #[command(group(ArgGroup::new("security").required(true).args(["tls_certificate", "without_tls"])))]
+#[command(group(ArgGroup::new("callers").args(["client_name", "any_client_name"])))]
 pub struct GatewayArguments {
     /// Where the hub connects, such as 10.0.0.5:7404
     #[arg(long, value_name = "ADDRESS")]
     listen: SocketAddr,
     /// The gateway's certificate chain, as PEM. SIGHUP reloads all three TLS files
-    #[arg(long, value_name = "FILE", requires_all = ["tls_key", "client_ca"])]
+    #[arg(long, value_name = "FILE", requires_all = ["tls_key", "client_ca", "callers"])]
     tls_certificate: Option<PathBuf>,
     /// The private key of --tls-certificate
     #[arg(long, value_name = "FILE", conflicts_with = "without_tls")]
     tls_key: Option<PathBuf>,
-    /// The authorities of the hub's certificates. Any certificate from them can pay
+    /// The authorities of the hub's certificates
     #[arg(long, value_name = "FILE", conflicts_with = "without_tls")]
     client_ca: Option<PathBuf>,
+    /// Admit the certificates from --client-ca that have this DNS name in their subjectAltName. Repeatable
+    #[arg(long, value_name = "NAME", conflicts_with = "without_tls")]
+    client_name: Vec<String>,
+    /// Let every certificate from --client-ca pay. Use it only if that authority certifies nothing but the hub
+    #[arg(long, conflicts_with = "without_tls")]
+    any_client_name: bool,
     /// Serve plain HTTP on loopback, so that every user of this machine can pay
     #[arg(long)]
     without_tls: bool,
@@ -63,10 +70,13 @@ pub fn run_gateway(arguments: GatewayArguments, printer: Printer) -> Result<Exit
         .transpose()?
         .unwrap_or_default();
     let tls_files = (arguments.tls_certificate.zip(arguments.tls_key).zip(arguments.client_ca))
-        .map(|((certificate_file, key_file), client_ca_file)| TlsFiles {
+        .map(|((certificate_file, key_file), authority_file)| TlsFiles {
             certificate_file,
             key_file,
-            client_ca_file,
+            clients: TrustedClients {
+                authority_file,
+                names: (!arguments.any_client_name).then_some(arguments.client_name),
+            },
         });
     let listener = ListenerOptions {
         address: arguments.listen,

@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use clap::builder::BoolishValueParser;
 use wulan_types::{AccountId, Operation, Reference};
 
 use crate::output::{Exit, Printer};
@@ -29,6 +30,9 @@ pub struct TransferArguments {
     /// returns the first result instead of paying again
     #[arg(long, value_name = "TEXT")]
     reference: Option<Reference>,
+    /// Pay without --reference. Each run is then a new payment, also a repeat after a timeout
+    #[arg(long, env = "WULAN_ALLOW_UNREFERENCED", value_parser = BoolishValueParser::new())]
+    allow_unreferenced: bool,
     #[command(flatten)]
     terms: TermArguments,
     #[command(flatten)]
@@ -46,8 +50,9 @@ pub struct BalanceArguments {
 }
 
 pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Exit> {
-    let TransferArguments { from, to, amount, remittance, reference, terms, submission, many } =
-        arguments;
+    let TransferArguments {
+        from, to, amount, remittance, reference, terms, submission, many, ..
+    } = arguments;
     let terms = terms.get_terms();
     if let Some(path) = &many.file {
         ensure!(
@@ -58,6 +63,10 @@ pub fn run_transfer(arguments: TransferArguments, printer: Printer) -> Result<Ex
     }
     let ((from, to), amount) =
         from.zip(to).zip(amount).context("--from, --to and --amount are required")?;
+    ensure!(
+        reference.is_some() || arguments.allow_unreferenced,
+        "--reference is missing, so a repeat of this command would pay again; pass the payment's --reference and --date, or --allow-unreferenced"
+    );
     let terminal = submission.terminal.create_terminal(Some(from.bank))?;
     let operation = Operation::create_transfer(from, to, amount, reference, remittance.as_bytes())
         .with_terms(terms);

@@ -53,6 +53,8 @@ pub fn create_command(directory: &Path, arguments: &str) -> Command {
     command.current_dir(directory).args(arguments.split_whitespace()).arg("--json");
     command.env("WULAN_GENESIS", "genesis.json").env("WULAN_KEY", "bank-0/terminal.key");
     command.env("WULAN_HOME", "bank-0").env_remove("WULAN_REPLICA");
+    // Many tests pay only to add a block. `python/tests/test_defaults.py` runs without these.
+    command.env("WULAN_ALLOW_UNREFERENCED", "1").env("WULAN_DERIVE_REFERENCES", "1");
     command
 }
 

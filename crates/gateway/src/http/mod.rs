@@ -17,8 +17,8 @@ use axum::{Router, middleware};
 use tokio::signal::unix::{SignalKind, signal};
 use tokio_util::sync::CancellationToken;
 use wulan_node::{
-    HttpServer, TerminationSignals, bind_listener, create_tls_acceptor, raise_file_limit,
-    watch_acceptor,
+    HttpServer, TerminationSignals, TrustedClients, bind_listener, create_tls_acceptor,
+    raise_file_limit, watch_acceptor,
 };
 
 use self::problem::{Problem, ProblemKind};
@@ -33,8 +33,8 @@ const RESERVED_FILE_COUNT: u64 = 512;
 pub struct TlsFiles {
     pub certificate_file: PathBuf,
     pub key_file: PathBuf,
-    /// Whoever has a certificate from one of these authorities can pay from the bank's accounts.
-    pub client_ca_file: PathBuf,
+    /// They can pay from the bank's accounts.
+    pub clients: TrustedClients,
 }
 
 pub struct ListenerOptions {
@@ -64,7 +64,7 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
             create_tls_acceptor(
                 &files.certificate_file,
                 &files.key_file,
-                Some(&files.client_ca_file),
+                Some(&files.clients),
                 is_reload,
             )
         })

@@ -213,8 +213,9 @@ fn a_payment_that_omits_a_new_bank_settles_only_when_it_is_encrypted_again() {
 
 #[test]
 fn replaced_keys_are_accepted_until_the_grace_period_ends_or_they_are_revoked() {
-    for is_revoked in [false, true] {
-        let mut fixture = Fixture::with_encryption();
+    for (rules_version, grace_period_s) in [(6, 3_600), (7, 180), (7, 0)] {
+        let (mut fixture, is_revoked) = (Fixture::with_encryption(), grace_period_s == 0);
+        fixture.ledger.set_rules(Rules::from_version(rules_version));
         let replace_keys = |fixture: &mut Fixture, revokes_previous| {
             fixture.publish_keys(0, create_keys(1, 2), revokes_previous);
             fixture.publish_keys(1, create_keys(7, 1), revokes_previous);
@@ -233,8 +234,10 @@ fn replaced_keys_are_accepted_until_the_grace_period_ends_or_they_are_revoked() 
         replace_keys(&mut fixture, false);
         fixture.ledger =
             restore_ledger(&fixture.cluster.genesis, encode_ledger(&fixture.ledger)).unwrap();
+        fixture.time += (grace_period_s * SECOND).saturating_sub(SECOND);
+        replace_keys(&mut fixture, false);
         assert_eq!(check_previous(&fixture), [Ok(()); 3]);
-        fixture.time += if is_revoked { 0 } else { KEY_GRACE_PERIOD };
+        fixture.time += SECOND;
         replace_keys(&mut fixture, is_revoked);
         assert_eq!(check_previous(&fixture), [Err(OutdatedKeys); 3]);
         assert_eq!(

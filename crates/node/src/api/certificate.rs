@@ -12,6 +12,7 @@ use tokio_rustls::rustls::pki_types::{CertificateDer, Der, PrivateKeyDer, TrustA
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{RootCertStore, ServerConfig, version};
 
+use super::client_names::{NameVerifier, TrustedClients};
 use crate::home::{ApiConfig, read_private_file};
 use crate::http::HttpAcceptor;
 use crate::process::spawn_thread;
@@ -93,11 +94,11 @@ fn read_client_roots(path: &Path, is_reload: bool) -> Result<RootCertStore> {
     Ok(RootCertStore { roots: vec![anchor] })
 }
 
-/// Serves TLS 1.3. With `client_ca_path`, a client needs a certificate from an authority in that file.
+/// Serves TLS 1.3. With `clients`, a client needs a certificate from an authority in that file.
 pub fn create_tls_acceptor(
     certificate_path: &Path,
     key_path: &Path,
-    client_ca_path: Option<&Path>,
+    clients: Option<&TrustedClients>,
     is_reload: bool,
 ) -> Result<HttpAcceptor> {
     let certificates = read_chain(certificate_path)?;
@@ -107,10 +108,15 @@ pub fn create_tls_acceptor(
         .ok()
         .with_context(|| format!("{} holds no PEM private key", key_path.display()))?;
     let provider = Arc::new(aws_lc_rs::default_provider());
-    let verifier = match client_ca_path {
-        Some(path) => {
-            let roots = read_client_roots(path, is_reload)?;
-            WebPkiClientVerifier::builder_with_provider(roots.into(), provider.clone()).build()?
+    let verifier = match clients {
+        Some(TrustedClients { authority_file, names }) => {
+            let roots = read_client_roots(authority_file, is_reload)?.into();
+            let chain_verifier =
+                WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+            match names.clone() {
+                Some(names) => Arc::new(NameVerifier { chain_verifier, names }),
+                None => chain_verifier,
+            }
         }
         None => WebPkiClientVerifier::no_client_auth(),
     };

@@ -168,6 +168,11 @@ impl PaymentList {
         }
     }
 
+    /// Returns whether it is a CSV without references, whose copy with a new id and date pays again.
+    pub fn has_derived_references(&self) -> bool {
+        matches!(&self.source, Source::Csv(identity) if identity.has_derived_references)
+    }
+
     /// Returns `None` for a CSV.
     pub fn get_message_times(&self) -> Option<MessageTimes> {
         match &self.source {

@@ -7,7 +7,9 @@ use super::{Envelope, ReadingKey};
 use crate::{BankId, Digest, Genesis, Micros, Operation, Refusal, SECOND};
 
 /// How long requests may still use a key that was replaced and not revoked.
-pub const KEY_GRACE_PERIOD: Micros = 3_600 * SECOND;
+pub const KEY_GRACE_PERIOD: Micros = 180 * SECOND;
+/// The same before [`crate::Rules::shortens_key_grace_period`].
+pub const LONG_KEY_GRACE_PERIOD: Micros = 3_600 * SECOND;
 
 /// What a bank publishes of its two secret keys.
 #[derive(

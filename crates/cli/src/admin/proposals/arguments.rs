@@ -127,7 +127,7 @@ pub enum ProposeCommand {
         /// Have no regulator
         #[arg(long, conflicts_with = "public_key")]
         remove: bool,
-        /// With --remove: refuse the previous key at once, and not after an hour. A new key always does
+        /// With --remove: refuse the previous key at once, and not after 3 minutes. A new key always does
         #[arg(long)]
         revoke: bool,
         #[command(flatten)]

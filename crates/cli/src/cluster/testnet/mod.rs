@@ -167,7 +167,7 @@ fn create_cluster(
         let home_directory = get_home_directory(directory, bank);
         let name = format!("bank-{bank}");
         let (mut member, secrets) = create_member(
-            &home_directory,
+            [&home_directory; 2].map(PathBuf::as_path),
             name,
             peer.to_string(),
             client.to_string(),
@@ -276,7 +276,7 @@ Try this in another shell:
   export WULAN_GENESIS={genesis}
   export WULAN_KEY={key}
   export WULAN_HOME={home}{gateway_variables}
-  {program} transfer --from 0-1 --to 1-1 --amount 1250 --receipt receipt.json
+  {program} transfer --from 0-1 --to 1-1 --amount 1250 --reference INV-1 --date {date} --receipt receipt.json
   {program} verify-receipt receipt.json
   {program} balance 0-1
   {program} statement 0-1
@@ -285,6 +285,7 @@ Try this in another shell:
 
 Press Ctrl-C to stop. The same command reopens the cluster.",
         replica_count = processes.len(),
+        date = jiff::Timestamp::now().strftime("%F"),
         last_number = SAMPLE_ACCOUNTS.count - 1,
         balance = SAMPLE_ACCOUNTS.balance,
         api = processes[0].api_address.map_or("off".into(), |address| format!("http://{address}/openapi.yaml")),

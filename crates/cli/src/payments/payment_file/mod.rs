@@ -5,8 +5,9 @@ mod report;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use clap::Args;
+use clap::builder::BoolishValueParser;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use wulan_migration::{OldRunOptions, continue_old_run};
 use wulan_node::TerminationSignals;
@@ -26,7 +27,7 @@ const WORKER_COUNT: usize = 4;
 #[command(next_help_heading = "Many payments")]
 pub struct FileArguments {
     /// Pay a CSV, or a pacs.008, pacs.009 or pacs.004 that ends in .xml. A CSV has the lines `list,UNIQUE-NAME` and
-    /// `date,YYYY-MM-DD`, then the columns from, to, amount, and optionally reference, remittance and
+    /// `date,YYYY-MM-DD`, then the columns from, to, amount, reference, and optionally remittance and
     /// currency. No rerun or copy pays a row twice. Results go to FILE.results.csv
     #[arg(long, value_name = "FILE", conflicts_with_all = ["from", "to", "amount", "remittance", "reference", "receipt"])]
     pub file: Option<PathBuf>,
@@ -46,6 +47,9 @@ pub struct FileArguments {
     /// Pay every row whatever this column says. Needed for each filled column that is not sent
     #[arg(long, value_name = "NAME", conflicts_with = "from")]
     ignore_column: Vec<String>,
+    /// Pay a new CSV that has no reference column. A copy with another list id and date then pays again
+    #[arg(long, env = "WULAN_DERIVE_REFERENCES", value_parser = BoolishValueParser::new())]
+    derive_references: bool,
     /// Pay a new list although this other list has equal rows. The refusal names the value
     #[arg(long, value_name = "ID@DATE", conflicts_with = "from", allow_hyphen_values = true)]
     repeat_list: Vec<String>,
@@ -143,6 +147,11 @@ impl FileArguments {
         // An earlier release began such a list without declaring it.
         if !self.continue_old_run {
             check_new_list(path, &plan, &self.repeat_list)?;
+            if plan.is_new_list() && plan.list.has_derived_references() && !self.derive_references {
+                Err(anyhow!(
+                    "it has no reference column, so a copy with another list id and date would pay every row again; add that column, or pass --derive-references"
+                ))?;
+            }
         }
         let options =
             OldRunOptions { is_confirmed: self.continue_old_run, is_dry_run: self.dry_run };
