@@ -48,13 +48,16 @@ fn create_payment(
 /// Returns when each stage began, and when the last ended.
 fn run_block(
     ledger: &mut Ledger,
+    store: &dyn RecordStore,
     height: Height,
     now: Micros,
     batches: &[Vec<CompactRequest>],
 ) -> [Instant; 5] {
     let started_at = Instant::now();
     let prefetched = ledger.create_prefetch().map(|prefetch| {
-        prefetch.look_up_batches(batches.iter().map(Vec::as_slice), |_| Vec::new()).0
+        let (results, extents) = prefetch.look_up_batches(batches.iter().map(Vec::as_slice), store);
+        ledger.add_extents(extents);
+        results
     });
     let prefetched_at = Instant::now();
     let inputs = (batches.iter().enumerate())
@@ -75,17 +78,18 @@ fn main() {
         parameters: Parameters::create_with_latest_rules(Policy::DEFAULT),
         members: (0..BANK_COUNT).map(create_bank).collect(),
     };
-    let mut ledgers = [(); LEDGER_COUNT].map(|()| Ledger::from_genesis(&genesis));
+    let mut ledgers = [(); LEDGER_COUNT]
+        .map(|()| (Ledger::from_genesis(&genesis), testing::MemoryRecordStore::default()));
     let (mut random, mut durations) = (ChaCha8Rng::seed_from_u64(1), [Duration::ZERO; 4]);
     for height in 1..=BLOCK_COUNT {
         let now = 1_800_000_000 * SECOND + height * BLOCK_INTERVAL;
-        for ledger in &mut ledgers {
+        for (ledger, store) in &mut ledgers {
             let batches = Vec::from_iter((0..BANK_COUNT).map(|bank| {
                 Vec::from_iter(
                     (0..BATCH_LENGTH).map(|_| create_payment(&mut random, &genesis, bank, now)),
                 )
             }));
-            let times = run_block(ledger, height, now, &batches);
+            let times = run_block(ledger, store, height, now, &batches);
             // The first interval has no stored records, and takes the page faults.
             if height > BLOCKS_PER_SNAPSHOT {
                 for (duration, pair) in durations.iter_mut().zip(times.windows(2)) {
@@ -93,7 +97,11 @@ fn main() {
                 }
             }
             if height % BLOCKS_PER_SNAPSHOT == 0 {
-                ledger.evict_references(ledger.create_snapshot().prepare_evictions());
+                let snapshot = ledger.create_snapshot();
+                let evictions = snapshot
+                    .store_pages(store, height)
+                    .and_then(|()| snapshot.prepare_evictions(store));
+                ledger.evict_references(evictions.expect("a store in memory does not fail"));
             }
         }
     }

@@ -28,7 +28,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             create_member(&HashScheme, bank, TERMINALS_PER_BANK, accounts_per_bank, 1 << 30)
         })
         .collect();
-    let mut parameters = Parameters::new(Policy::DEFAULT, BANK_COUNT.into());
+    let mut parameters = Parameters::create_with_latest_rules(Policy::DEFAULT);
     parameters.synthetic_reference_count = reference_count;
     let genesis = Genesis { name: "benchmark".into(), parameters, members };
     let cluster = TestCluster::from_genesis(genesis, std::sync::Arc::new(HashScheme));
@@ -36,7 +36,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let mut block_times = Vec::new();
     let mut snapshot = ledger.create_snapshot();
-    ledger.evict_references(snapshot.prepare_evictions());
+    let store = wulan_types::testing::MemoryRecordStore::default();
+    snapshot.store_pages(&store, 0)?;
+    ledger.evict_references(snapshot.prepare_evictions(&store)?);
     let mut longest_snapshot_time = Duration::ZERO;
     for height in 1..=BLOCK_COUNT {
         let ledger_time = 100 * SECOND + height * 10 * MILLISECOND;
@@ -62,8 +64,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             )?);
         }
         let started_at = Instant::now();
-        if ledger.execute_block(height, ledger_time, requests.iter()).is_err() {
-            println!("block {height} needs a read");
+        while let Err(reads) = ledger.execute_block(height, ledger_time, requests.iter()) {
+            ledger.add_extents(reads.load_extents(&store).ok_or("a page is unreadable")?);
         }
         ledger.commit_block();
         block_times.push(started_at.elapsed());
@@ -72,7 +74,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             let next_snapshot = ledger.create_snapshot();
             longest_snapshot_time = longest_snapshot_time.max(started_at.elapsed());
             snapshot = next_snapshot;
-            ledger.evict_references(snapshot.prepare_evictions());
+            snapshot.store_pages(&store, height)?;
+            ledger.evict_references(snapshot.prepare_evictions(&store)?);
         }
     }
     block_times.sort();

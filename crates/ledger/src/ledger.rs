@@ -8,7 +8,7 @@ use prefetch_index::prefetch_index;
 use wulan_types::{
     Access, AccountId, BankId, BarredBank, CompactRequest, Day, Digest, Entry, EntryPosition,
     Genesis, Height, Lifetime, Micros, Outcome, PageScope, Parameters, Participants, ProtocolRules,
-    PublicKey, Refusal, Rejection, RequestId, Rules, RulesVersion,
+    PublicKey, ReferenceLimits, Refusal, Rejection, RequestId, Rules, RulesVersion,
 };
 
 use crate::append::PREFETCH_DISTANCE;
@@ -93,13 +93,15 @@ impl Ledger {
     pub fn from_genesis(genesis: &Genesis) -> Self {
         let mut ledger = Self::create_without_references(genesis);
         let count = genesis.parameters.synthetic_reference_count / genesis.members.len() as u32;
-        let State { totals, references, .. } = &mut ledger.state;
+        let State { totals, references, rules, .. } = &mut ledger.state;
         for (bank, policy) in
             BankId::enumerate_rows(&mut Arc::make_mut(&mut totals.reference_policy).banks)
         {
             let limits = &mut policy.lifetimes[Lifetime::Standard as usize].limits;
-            limits.capacity = limits.capacity.saturating_add(count);
-            references[TableId { bank, lifetime: Lifetime::Standard }].add_synthetic_records(count);
+            *limits =
+                ReferenceLimits::new(limits.window_us, limits.get_capacity() + u64::from(count));
+            references[TableId { bank, lifetime: Lifetime::Standard }]
+                .add_synthetic_records(count, rules.keeps_all_records);
         }
         ledger
     }
@@ -524,7 +526,7 @@ impl Ledger {
     /// Returns `None` while all records are in memory.
     pub fn create_prefetch(&self) -> Option<ReferencePrefetch> {
         let mut tables = self.state.references.iterate_tables();
-        tables.any(|table| table.stored.count_extents() > 0).then(|| self.state.create_prefetch())
+        tables.any(|table| !table.stored.is_empty()).then(|| self.state.create_prefetch())
     }
 
     /// Like [`Self::add_extents`], but drops `extents` if the cache is full.

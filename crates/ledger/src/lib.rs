@@ -44,10 +44,11 @@ pub use members::MAX_ADDRESS_CHANGES;
 pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use participants::MAX_LINKED_NODES;
 pub use references::{
-    BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, PrefetchedBatch, REFERENCE_PAGE_BYTES,
-    REFERENCE_PAGE_LENGTH, RecordStatus, ReferenceEviction, ReferenceExtents, ReferenceItem,
-    ReferencePrefetch, ReferenceReads, ReferenceRecord, StatusLookup, StoredReferences, Verdict,
-    encode_reference_pages, find_index_length,
+    BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, MissingPage, PrefetchedBatch,
+    RECORD_PAGE_BYTES, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, RecordStatus,
+    ReferenceEviction, ReferenceExtents, ReferenceItem, ReferencePrefetch, ReferenceReads,
+    ReferenceRecord, StatusLookup, StoredReferences, Verdict, encode_reference_pages,
+    find_index_length, list_stored_pages,
 };
 pub use reservations::{MAX_OPEN_RESERVATIONS, MAX_TIMEOUTS_PER_BLOCK, Reservation};
 pub use returns::{CreditKey, MAX_RETURNED_CREDITS, ReturnItem, ReturnedAmount};

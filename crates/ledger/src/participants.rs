@@ -64,7 +64,11 @@ impl State {
         let totals = &mut self.totals;
         totals.banks.push(Default::default());
         totals.returns = totals.returns.iter().cloned().chain([Default::default()]).collect();
-        let policy = BankPolicy::new([limits, ReferenceLimits::DEFAULT_INSTANT]);
+        let mut instant_limits = ReferenceLimits::DEFAULT_INSTANT;
+        if self.rules.keeps_all_records {
+            instant_limits.capacity = instant_limits.capacity.max(limits.capacity);
+        }
+        let policy = BankPolicy::new([limits, instant_limits]);
         Arc::make_mut(&mut totals.reference_policy).banks.push(policy);
         Arc::make_mut(&mut totals.key_directory).banks.push(Default::default());
         self.references.extend_tables(totals.banks.len());

@@ -1,15 +1,16 @@
-//! Snapshots. The first chunks are pages of references, of the duplicate table and of balances, most
+//! Snapshots. The first chunks are pages of references or their lists, pages of the duplicate table and of balances, most
 //! of which the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
 //! and the last item is `End`.
 
+use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::Itertools;
 use wulan_types::{
     AcceptanceRule, AccountId, AgentId, BankId, BankRecord, Chunk, Day, DecodeError, Digest,
-    Genesis, Height, Micros, NodeId, NodeRecord, Permissions, PublicKey, RulesVersion, WriteTime,
-    encode_into,
+    Genesis, Height, Micros, NodeId, NodeRecord, Permissions, PublicKey, RecordStore, RulesVersion,
+    WriteTime, encode_into,
 };
 
 use crate::Ledger;
@@ -23,7 +24,7 @@ use crate::liquidity::{AgentState, CalendarState, FundingFingerprint, WatchedRul
 use crate::paged_array::{PAGE_LENGTH, PagedArray};
 use crate::references::ReferenceRecord;
 use crate::references::{
-    REFERENCE_PAGE_TAG, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
+    REFERENCE_CHUNK_TAGS, ReferenceEviction, ReferenceItem, ReferenceSnapshot, StoredReferences,
 };
 use crate::registry::Rows;
 use crate::reservations::Reservation;
@@ -134,9 +135,21 @@ impl LedgerSnapshot {
             .chain(encode_snapshot_items(self.iterate_items()).map(SnapshotChunk::from))
     }
 
-    /// Adds the new full reference pages to copies of the filters, for [`Ledger::evict_references`].
-    pub fn prepare_evictions(&self) -> Vec<ReferenceEviction> {
-        self.pages.references.tables.iter().filter_map(|table| table.prepare_eviction()).collect()
+    /// Writes the new full pages of references that the chunks only list. The snapshot has `height`.
+    pub fn store_pages(&self, store: &dyn RecordStore, height: Height) -> io::Result<()> {
+        let tables = self.pages.references.tables.iter();
+        store.register_pages(height, tables.map(|table| table.store_pages(store)).try_collect()?);
+        Ok(())
+    }
+
+    /// Indexes the new full pages once they are written, for [`Ledger::evict_references`].
+    pub fn prepare_evictions(&self, store: &dyn RecordStore) -> io::Result<Vec<ReferenceEviction>> {
+        let tables = &self.pages.references.tables;
+        let total_count = tables.iter().map(|table| table.count_listed_records()).sum();
+        tables
+            .iter()
+            .filter_map(|table| table.prepare_eviction(store, total_count).transpose())
+            .collect()
     }
 
     /// A ledger that uses none of these features has no such item.
@@ -268,7 +281,7 @@ impl Ledger {
     }
 
     /// Rebuilds a ledger from the chunks of a certified snapshot. It reads no chunk after the last.
-    /// All references are in memory, so no block needs a read before the first eviction.
+    /// The references in them are in memory, so only the page store can cause a read.
     pub fn restore(
         genesis: &Genesis,
         chunks: impl Iterator<Item = Chunk>,
@@ -288,6 +301,18 @@ impl Ledger {
         Self::restore_chunks(ledger, chunks, true)
     }
 
+    /// Follows a restore from the snapshot at `height`. Returns the pages that `store` lacks.
+    /// If there is none, it loads or builds their index.
+    pub fn open_pages(
+        &self,
+        store: &dyn RecordStore,
+        height: Height,
+    ) -> io::Result<Vec<crate::MissingPage>> {
+        let tables = self.state.references.iterate_tables();
+        store.register_pages(height, tables.map(|own| own.stored.listed.get_numbers()).collect());
+        self.state.references.open_pages(store)
+    }
+
     fn restore_chunks(
         mut ledger: Self,
         chunks: impl Iterator<Item = Chunk>,
@@ -298,8 +323,8 @@ impl Ledger {
         (totals.agents, totals.acceptance_rules) = Default::default();
         let (mut balance_pages, mut max_bank) = (Vec::new(), BankId(0));
         for chunk in chunks {
-            if chunk.bytes.starts_with(&[REFERENCE_PAGE_TAG]) {
-                max_bank = max_bank.max(ledger.state.references.restore_page(&chunk, is_stored)?);
+            if chunk.bytes.first().is_some_and(|tag| REFERENCE_CHUNK_TAGS.contains(tag)) {
+                max_bank = max_bank.max(ledger.state.references.restore_chunk(&chunk, is_stored)?);
                 continue;
             }
             if chunk.bytes.starts_with(&[EXECUTION_PAGE_TAG]) {

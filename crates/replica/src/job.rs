@@ -58,6 +58,8 @@ pub(crate) enum Task {
         peer: ReplicaId,
         height: Height,
         index: u32,
+        /// Present for a page of references that the snapshot only lists.
+        page: Option<wulan_types::PageId>,
         digest: Digest,
         chunk: Vec<u8>,
     },
@@ -179,8 +181,7 @@ impl Job {
             }
             Task::PrefetchReferences(prefetch, batches) => {
                 let requests = batches.iter().map(|batch| &batch.requests[..]);
-                let (results, extents) =
-                    prefetch.look_up_batches(requests, |ranges| store.read_chunk_ranges(ranges));
+                let (results, extents) = prefetch.look_up_batches(requests, store);
                 let ids = batches.iter().map(|batch| batch.id);
                 TaskResult::ForExecutor(ExecutorResult::ReferencesPrefetched(
                     ids.zip(results).collect(),
@@ -188,7 +189,7 @@ impl Job {
                 ))
             }
             Task::ReadReferences(height, reads) => {
-                let extents = reads.load_extents(|ranges| store.read_chunk_ranges(ranges));
+                let extents = reads.load_extents(store);
                 if extents.is_none() {
                     store.report_chunk_damage();
                 }
@@ -196,17 +197,19 @@ impl Job {
             }
             Task::WriteSnapshot(draft) => TaskResult::SnapshotWritten(
                 draft.write_chunks(store)?,
-                draft.ledger.prepare_evictions(),
+                draft.ledger.prepare_evictions(store)?,
             ),
             Task::CommitSnapshot(certificate) => {
                 store.commit_snapshot(&certificate)?;
                 TaskResult::SnapshotCommitted(certificate)
             }
-            Task::StoreChunk { peer, height, index, digest, chunk } => {
+            Task::StoreChunk { peer, height, index, page, digest, chunk } => {
                 let chunk = Chunk::new(chunk);
                 let is_valid = chunk.digest == digest;
-                if is_valid {
-                    store_chunk(store, height, index, &chunk)?;
+                match page {
+                    _ if !is_valid => {}
+                    Some(id) => store.write_page(id, &chunk)?,
+                    None => store_chunk(store, height, index, &chunk)?,
                 }
                 TaskResult::ChunkStored { peer, height, index, is_valid }
             }

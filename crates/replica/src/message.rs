@@ -103,7 +103,11 @@ impl PeerMessage {
 
     /// Returns the versions of the links that carry the message. Any other link drops it.
     pub fn get_link_versions(&self) -> std::ops::RangeInclusive<wulan_types::LinkVersion> {
-        wulan_types::LINK_VERSIONS
+        let latest = wulan_types::LATEST_LINK_VERSION;
+        match self {
+            Self::TransferRequest { request: TransferRequest::Page { .. }, .. } => latest..=latest,
+            _ => wulan_types::LINK_VERSIONS,
+        }
     }
 
     /// Returns the message's priority on a link.
@@ -214,6 +218,12 @@ pub enum TransferRequest {
         first_height: Height,
         last_height: Height,
     },
+    /// Like `Chunk`, for a page of references that a snapshot lists.
+    Page {
+        id: wulan_types::PageId,
+        offset: u32,
+        max_bytes: u32,
+    },
 }
 
 impl TransferRequest {
@@ -228,7 +238,10 @@ impl TransferRequest {
             Self::Chunk { height, index: crate::transfer::RESULTS_CHUNK_INDEX, .. } => {
                 *height < watermark
             }
-            Self::SnapshotCertificate | Self::Chunk { .. } | Self::SnapshotLease { .. } => false,
+            Self::SnapshotCertificate
+            | Self::Chunk { .. }
+            | Self::Page { .. }
+            | Self::SnapshotLease { .. } => false,
         }
     }
 }

@@ -13,8 +13,8 @@ use wulan_ledger::{
 use wulan_storage::SnapshotStore;
 use wulan_storage::history::ReadError;
 use wulan_types::{
-    Chunk, Digest, Genesis, Height, RulesVersion, SnapshotCertificate, SnapshotManifest, decode,
-    encode,
+    Chunk, Digest, Genesis, Height, RecordFile, RulesVersion, SnapshotCertificate,
+    SnapshotManifest, decode, encode,
 };
 
 use crate::chain::ChainState;
@@ -52,6 +52,7 @@ impl ChainState {
 impl SnapshotDraft {
     pub fn write_chunks(&self, store: &dyn SnapshotStore) -> io::Result<SnapshotManifest> {
         let state = &self.state;
+        self.ledger.store_pages(store, state.height)?;
         let mut chunk_digests = Vec::new();
         let chunks =
             state.encode_chunks().map(SnapshotChunk::from).chain(self.ledger.encode_chunks());
@@ -81,7 +82,8 @@ pub(crate) fn store_chunk(
 
 /// Copies a reference page that cannot be linked.
 fn read_page(store: &dyn SnapshotStore, digest: Digest) -> io::Result<Chunk> {
-    let bytes = store.read_chunk_ranges(&[(digest, 0..REFERENCE_PAGE_BYTES)]).pop().flatten();
+    let bytes =
+        store.read_ranges(&[(RecordFile::Chunk(digest), 0..REFERENCE_PAGE_BYTES)]).pop().flatten();
     (bytes.map(Chunk::new).filter(|chunk| chunk.digest == digest)).ok_or_else(|| {
         store.report_chunk_damage();
         io::Error::other(DAMAGED_PAGE_MESSAGE)
@@ -91,6 +93,8 @@ fn read_page(store: &dyn SnapshotStore, digest: Digest) -> io::Result<Chunk> {
 pub(crate) enum LoadError {
     /// A chunk or a certified key change is missing or damaged.
     Damaged,
+    /// The chunks list these pages of references, which the disk lacks.
+    MissingPages(Vec<wulan_ledger::MissingPage>),
     /// A read has failed for this transient cause.
     Unavailable(String),
     Unsupported(RulesVersion),
@@ -149,8 +153,14 @@ pub(crate) fn load_snapshot(
     }
     let ledger =
         Ledger::restore_stored(genesis, known_references, chunks).map_err(|_| create_error())?;
-    let is_complete = valid_count == indexes.len();
-    is_complete.then(|| BlockExecutor::new(ledger, state)).ok_or_else(create_error)
+    if valid_count != indexes.len() {
+        return Err(create_error());
+    }
+    match ledger.open_pages(store, manifest.height) {
+        Ok(pages) if pages.is_empty() => Ok(BlockExecutor::new(ledger, state)),
+        Ok(pages) => Err(LoadError::MissingPages(pages)),
+        Err(error) => Err(LoadError::Unavailable(error.to_string())),
+    }
 }
 
 /// Adds the chunks that other stored snapshots have to the snapshot of `manifest`. Returns the

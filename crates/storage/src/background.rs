@@ -45,7 +45,8 @@ impl Storage {
             MaintenanceTask::Scrub => {
                 let mut scrubber = maintenance.scrubber.lock();
                 scrubber.committee.clone_from(&maintenance.committee.lock());
-                let result = scrubber.run_step(history, &self.manifest, &self.chunks, now);
+                let result =
+                    scrubber.run_step(history, &self.manifest, &self.chunks, &self.pages, now);
                 let mut gauges = maintenance.gauges.lock();
                 gauges.scrub_pass_count = scrubber.pass_count;
                 gauges.scrub_started_at = scrubber.progress.started_at.unwrap_or(0);

@@ -26,6 +26,9 @@ pub struct StorageConfig {
     /// data directory rejoins before it signs (`journal/bugs/k5-old-disk-votes.md`). It is off because it
     /// needs a second volume. Set it wherever the data directory can be restored from a snapshot or backup.
     pub marker_file: Option<PathBuf>,
+    /// The most memory for the filters and buffers of the index of references, at least 16 MiB. They need
+    /// up to 400 MB, and 1.2 bytes for each record. With less, more payments cost a read.
+    pub reference_index_bytes: u64,
 }
 
 impl Default for StorageConfig {
@@ -36,6 +39,7 @@ impl Default for StorageConfig {
             reserve_bytes: None,
             direct_io: true,
             marker_file: None,
+            reference_index_bytes: 16 * 1024 * MEBIBYTE,
         }
     }
 }
@@ -46,6 +50,7 @@ impl StorageConfig {
             // Recovery reads a whole log file into memory.
             ("log_file_bytes", self.log_file_bytes, 4096..=1024 * MEBIBYTE),
             ("scrub_period_s", self.scrub_period_s, 1..=366 * DAY_S),
+            ("reference_index_bytes", self.reference_index_bytes, 16 * MEBIBYTE..=1 << 50),
         ];
         match limits.into_iter().find(|(_, value, valid_range)| !valid_range.contains(value)) {
             Some((name, value, valid_range)) => Err(StorageError::InvalidConfig(format!(

@@ -18,7 +18,7 @@ use crate::layout::Layout;
 use crate::log::scan_certified_heights;
 use crate::manifest::Manifest;
 use crate::restorations::{Restoration, read_restorations, reject_abandoned_directory};
-use crate::snapshots::{ChunkStore, list_chain_states, read_chain_state};
+use crate::snapshots::{ChunkStore, PageStore, list_chain_states, read_chain_state};
 
 /// The blocks that a data directory had when it was opened. It follows them into new segments.
 pub struct HistoryDirectory {
@@ -153,6 +153,11 @@ impl HistoryDirectory {
 
     pub fn read_chunk(&self, height: Height, index: u32) -> Result<Bytes, ReadError> {
         self.chunks.read_chunk(height, index).with_height(height)
+    }
+
+    /// Reads a page of references that a snapshot lists.
+    pub fn read_record_page(&self, id: wulan_types::PageId) -> io::Result<wulan_types::Chunk> {
+        PageStore::new(self.layout.clone()).verify_page(id, false)
     }
 
     /// Lists the heights of the snapshots whose first chunk is kept for audits.

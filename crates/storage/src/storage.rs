@@ -7,9 +7,7 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wulan_types::{
-    CheckpointPage, Chunk, ChunkRange, Digest, Height, ReplicaId, Request, SnapshotCertificate,
-};
+use wulan_types::{CheckpointPage, Chunk, Digest, Height, ReplicaId, Request, SnapshotCertificate};
 
 use crate::file_system::File;
 use crate::history::{
@@ -20,7 +18,7 @@ use crate::layout::{Layout, get_abandonment_path};
 use crate::log::{Allocator, LogQueue};
 use crate::maintenance::Maintenance;
 use crate::manifest::ManifestFile;
-use crate::snapshots::{CheckpointFiles, ChunkStore, CommittedParts, Snapshots};
+use crate::snapshots::{CheckpointFiles, ChunkStore, CommittedParts, PageStore, Snapshots};
 use crate::space::SpaceMonitor;
 use crate::{CheckpointStore, HistoryHealth, SnapshotStore, StorageConfig, StorageStatistics};
 
@@ -37,6 +35,9 @@ pub struct Storage {
     pub(crate) snapshots: Snapshots,
     pub(crate) maintenance: Maintenance,
     pub(crate) chunks: Arc<ChunkStore>,
+    pub(crate) pages: Arc<PageStore>,
+    /// The index of an installed snapshot and the previous one may write one file at once.
+    pub(crate) index_lock: Mutex<()>,
     /// Whether this process has logged a rejoin for a loss, or has continued one.
     pub(crate) has_logged_rejoin: AtomicBool,
     pub(crate) restorations_lock: Mutex<()>,
@@ -55,11 +56,13 @@ impl Storage {
         let history = Arc::new(History::open_directory(layout.clone(), &stored, true)?);
         let allocator = Arc::new(Allocator::new(layout.clone(), &config)?);
         let chunks = Arc::new(ChunkStore::new(layout.clone()));
+        let pages = Arc::new(PageStore::new(layout.clone()));
         let (log_queue, sealer) = (Arc::<LogQueue>::default(), Arc::<Mutex<Sealer>>::default());
         let snapshots = Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),
             chunks: chunks.clone(),
+            pages: pages.clone(),
             log_queue: log_queue.clone(),
             allocator: allocator.clone(),
             history: history.clone(),
@@ -82,6 +85,8 @@ impl Storage {
             sealer,
             snapshots,
             chunks,
+            pages,
+            index_lock: Mutex::default(),
             has_logged_rejoin: AtomicBool::new(false),
             restorations_lock: Mutex::default(),
             lock_file,
@@ -190,7 +195,8 @@ impl HistoryStore for Storage {
         let mut gaps = HistoryGaps { can_store, ..self.history.list_gaps() };
         // The member must not count as healthy, since no peer could fetch its snapshot.
         let snapshot_height = self.manifest.get_manifest().get_snapshot_height();
-        gaps.is_checked &= !self.chunks.is_snapshot_damaged(snapshot_height);
+        gaps.is_checked &= !self.chunks.is_snapshot_damaged(snapshot_height)
+            && self.pages.list_suspects(snapshot_height).is_empty();
         gaps
     }
 
@@ -248,13 +254,6 @@ impl SnapshotStore for Storage {
     ) -> Vec<Result<Chunk, ReadError>> {
         let read_chunk = |&index: &u32| self.chunks.read_prefix(height, index).with_height(height);
         self.layout.file_system.read_in_parallel(indexes, read_chunk)
-    }
-
-    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
-        self.layout.file_system.read_in_parallel(ranges, |range| {
-            let result = self.chunks.read_range(range);
-            result.inspect_err(|error| tracing::warn!(%error, "cannot read a snapshot chunk")).ok()
-        })
     }
 
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool {

@@ -19,8 +19,7 @@ pub const MIN_REPLICAS: usize = 4;
 /// The most members.
 pub const MAX_REPLICAS: usize = 128;
 
-/// The reference capacity of all banks together in a new genesis, and in one that names no limits.
-const NEW_REFERENCE_CAPACITY: u32 = 1_000_000_000;
+/// The reference capacity of all banks together in a genesis from before rules version 7 that names no limits.
 const IMPLICIT_REFERENCE_CAPACITY: u32 = 64_000_000;
 
 /// How the next epoch's configuration is chosen.
@@ -274,13 +273,6 @@ impl Default for Parameters {
 }
 
 impl Parameters {
-    /// Returns the parameters of a new cluster. They name the reference limits and the rules
-    /// version, because a genesis without them keeps those of earlier releases.
-    pub fn new(policy: Policy, member_count: usize) -> Self {
-        let references = ReferenceLimits::divide_capacity(NEW_REFERENCE_CAPACITY, member_count);
-        Self { references: Some(references), ..Self::create_with_latest_rules(policy) }
-    }
-
     /// Returns the default parameters, with `policy` and the latest rules version.
     pub fn create_with_latest_rules(policy: Policy) -> Self {
         Self { policy, rules_version: Some(LATEST_RULES_VERSION), ..Self::default() }
@@ -372,11 +364,17 @@ impl Genesis {
     pub fn get_reference_limits(&self, bank: BankId, lifetime: Lifetime) -> ReferenceLimits {
         let Parameters { references, instant_references, reference_capacities, .. } =
             &self.parameters;
+        let default = self
+            .get_initial_rules()
+            .keeps_all_records
+            .then(|| ReferenceLimits::create_default(lifetime));
         let limits = match lifetime {
-            Lifetime::Standard => references.unwrap_or_else(|| {
+            Lifetime::Standard => references.or(default).unwrap_or_else(|| {
                 ReferenceLimits::divide_capacity(IMPLICIT_REFERENCE_CAPACITY, self.members.len())
             }),
-            Lifetime::Instant => instant_references.unwrap_or(ReferenceLimits::DEFAULT_INSTANT),
+            Lifetime::Instant => {
+                instant_references.or(default).unwrap_or(ReferenceLimits::DEFAULT_INSTANT)
+            }
         };
         (reference_capacities.iter().find(|own| (own.bank, own.lifetime) == (bank, lifetime)))
             .map_or(limits, |own| ReferenceLimits { capacity: own.capacity, ..limits })

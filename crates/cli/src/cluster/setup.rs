@@ -272,7 +272,7 @@ pub fn run_genesis(arguments: GenesisArguments, printer: Printer) -> Result<Exit
         regulator_key: arguments.regulator_key,
         agents: crate::admin::agents::collect_agents(arguments.agent)?,
         retention: arguments.retention.create_policy()?,
-        ..Parameters::new(arguments.policy, members.len())
+        ..Parameters::create_with_latest_rules(arguments.policy)
     };
     let mut genesis = Genesis { name: arguments.name, parameters, members };
     genesis.parameters.reference_capacities = arguments.rates.compute_capacities(&genesis)?;

@@ -146,6 +146,11 @@ pub fn run_rebuild_data(arguments: RebuildDataArguments, printer: Printer) -> Re
             let chunk = Chunk::new(newest.read_chunk(snapshot_height, index)?);
             ensure!(chunk.digest == *digest, "chunk {index} of the snapshot is damaged");
             store.write_chunk(snapshot_height, index, &chunk)?;
+            for (id, digest) in wulan_ledger::list_stored_pages(&chunk.bytes) {
+                let page = newest.read_record_page(id).context("cannot read the snapshot")?;
+                ensure!(page.digest == digest, "{id:?} of the snapshot is damaged");
+                wulan_types::RecordStore::write_page(&*store, id, &page)?;
+            }
         }
         store.commit_snapshot(snapshot)?;
     }

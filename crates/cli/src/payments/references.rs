@@ -84,10 +84,10 @@ fn extract_rule(name: &str, tzif: &[u8], now: Timestamp) -> Result<TimeZone> {
 #[derive(Args)]
 pub struct RateArguments {
     /// Size a bank's table for this many referenced payments a second, averaged over a week, such as
-    /// "Bank A=200". Repeat it for each bank [default: equal shares of 1,000,000,000 references]
+    /// "Bank A=200". Repeat it for each bank [default: 30,000]
     #[arg(long, value_name = "NAME=RATE", value_parser = parse_rate)]
     reference_rate: Vec<(String, u32)>,
-    /// The same for instant payments, averaged over 8 days [default: 300,000,000 references]
+    /// The same for instant payments, averaged over 8 days [default: 30,000]
     #[arg(long, value_name = "NAME=RATE", value_parser = parse_rate)]
     instant_rate: Vec<(String, u32)>,
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use wulan_client::{Client, ClientError, Cluster, Resolution};
-use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
+use wulan_ledger::REFERENCE_PAGE_LENGTH;
 use wulan_storage::HistoryDirectory;
 use wulan_storage::history::HistoryReader;
 use wulan_types::*;
@@ -245,18 +245,10 @@ fn a_damaged_page_stops_its_replica_and_is_fetched_at_the_next_start() {
     testnet.wait_for_equal_state(path);
     check_answers();
 
-    // No snapshot is deleted while the replica is paused. The page's last record is the payment's.
-    testnet.send_signal(3, rustix::process::Signal::STOP);
-    let snapshots = fs::read_dir(path.join("bank-3/data/snapshots")).unwrap();
-    let chunks =
-        snapshots.flat_map(|snapshot| fs::read_dir(snapshot.unwrap().path())).flatten().flatten();
-    let pages = chunks
-        .filter(|chunk| chunk.metadata().unwrap().len() >= REFERENCE_PAGE_BYTES as u64)
-        .map(|chunk| chunk.path());
-    for page in pages.filter_map(|page| fs::File::options().write(true).open(page).ok()) {
-        page.write_all_at(&[0; 100], REFERENCE_PAGE_BYTES as u64 - 100).unwrap();
-    }
-    testnet.send_signal(3, rustix::process::Signal::CONT);
+    // The page's last record is the payment's, and its extent ends at 1 MiB.
+    let page = path.join("bank-3/data/pages/006/00000000/000000000000.page");
+    let page = fs::File::options().write(true).open(page).unwrap();
+    page.write_all_at(&[1; 100], (1 << 20) - 200).unwrap();
     check_answers();
     check_repeat();
     wait_until("replica 3 has stopped", || !testnet.is_replica_running(3));

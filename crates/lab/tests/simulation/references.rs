@@ -8,10 +8,15 @@ use wulan_types::{MILLISECOND, Outcome, Policy, ReferenceLimits, Rejection, SECO
 use crate::support::*;
 
 /// Replica 3 fetches a snapshot, and must then agree with replicas 1 and 2, since 0 is down. Each
-/// table fills a page during the run.
+/// table fills a page during the run, which is a chunk under rules version 6.
 #[test]
 fn fetched_and_restarted_replicas_hold_the_earlier_references() {
+    [6, wulan_types::LATEST_RULES_VERSION].into_iter().for_each(recover_references);
+}
+
+fn recover_references(version: wulan_types::RulesVersion) {
     let mut plan = create_plan(4, Policy::Rotate, 5 * SECOND);
+    plan.parameters.rules_version = Some(version);
     plan.parameters.snapshot_interval_us = 300 * MILLISECOND;
     plan.parameters.synthetic_reference_count = 4 * (REFERENCE_PAGE_LENGTH as u32 - 3);
     plan.scenario.workload.reference_fraction = 1.0;

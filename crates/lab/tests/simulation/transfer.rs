@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use wulan_lab::scenario::{Fault, FaultKind, FaultTargets, Rate};
 use wulan_lab::simulation::{DisruptionKind, Plan, RunOutcome, Traffic, Transit};
-use wulan_ledger::{REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
+use wulan_ledger::{RECORD_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 use wulan_replica::{PeerMessage, Priority, Progress, TransferRequest, TransferResponse};
 use wulan_types::{MILLISECOND, Micros, Policy, ProtocolKind, ReplicaId, SECOND};
 
@@ -461,7 +461,7 @@ fn measure_snapshot_fetch(page_count: u32, served_bytes_per_s: u64) -> (u64, Mic
     plan.config.served_bytes_per_s = served_bytes_per_s;
     add_disruption(&mut plan, 0..RETURN_TIME, create_fault(FaultKind::Wipe, &[3]));
     let (mut byte_count, mut send_times) = (0, Vec::new());
-    let page_bytes = u64::from(page_count) * REFERENCE_PAGE_BYTES as u64;
+    let page_bytes = u64::from(page_count) * RECORD_PAGE_BYTES as u64;
     run_scripted(&plan, |transit| {
         let time = transit.time;
         match get_response(transit).filter(|_| byte_count < page_bytes) {
@@ -537,7 +537,7 @@ fn snapshot_on_slow_links_takes_little_longer_than_its_bytes() {
     const PAGE_COUNT: usize = 64;
     for mbit in [10.0, 50.0] {
         let ideal_duration =
-            (8.0 * (PAGE_COUNT * REFERENCE_PAGE_BYTES) as f64 / (3.0 * mbit)) as Micros;
+            (8.0 * (PAGE_COUNT * RECORD_PAGE_BYTES) as f64 / (3.0 * mbit)) as Micros;
         let duration = RETURN_TIME + 2 * ideal_duration;
         let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), duration);
         let phase = &mut plan.scenario.phases[0];
@@ -609,7 +609,7 @@ fn members_that_return_together_supply_each_other_with_chunks() {
             _ => {}
         }
     });
-    let [from_survivors, from_each_other] = byte_counts.map(|count| count / REFERENCE_PAGE_BYTES);
+    let [from_survivors, from_each_other] = byte_counts.map(|count| count / RECORD_PAGE_BYTES);
     assert!(
         from_survivors < PAGE_COUNT * 9 / 5 && from_each_other > PAGE_COUNT / 3,
         "{byte_counts:?}"

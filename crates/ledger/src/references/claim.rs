@@ -6,7 +6,9 @@ use wulan_types::{
     hash_values,
 };
 
-use super::record::{ReferenceKey, ReferenceRecord, Verdict, compute_key, truncate_key};
+use super::record::{
+    DetailedRecord, ReferenceKey, ReferenceRecord, Verdict, compute_key, truncate_key,
+};
 use super::retention::is_binding;
 use super::table::{ReferenceExtents, ReferenceReads, TableId, TableLookup};
 use crate::duplicates::{Fingerprint, get_fingerprint};
@@ -204,7 +206,7 @@ pub(super) struct ClaimLookup {
 /// The held records of one key.
 pub(super) struct HeldRecords {
     /// The one with the latest verdict.
-    pub record: ReferenceRecord,
+    pub record: DetailedRecord,
     /// The latest `last_time` under the claim's own key, by lifetime. A retained record has none.
     pub last_times: [Option<Micros>; 2],
 }
@@ -219,7 +221,7 @@ impl ClaimLookup {
         if lookups().all(TableLookup::is_empty) {
             return Ok(None);
         }
-        extents.require_extents(lookups().flat_map(|lookup| &lookup.candidates))?;
+        extents.require_lookups(lookups())?;
         let [standard, mut instant] =
             self.tables.each_ref().map(|lookup| lookup.find_latest_record(extents));
         let retained = (instant.take_if(|record| record.last_time < self.instant_horizon))
@@ -243,7 +245,12 @@ impl State {
         let bank = digests.bank;
         let look_up_key = |lifetime, key, may_be_stored| {
             let id = TableId { bank, lifetime };
-            self.references[id].look_up_key(key, may_be_stored, self.get_retention_horizon(id))
+            let table = &self.references[id];
+            let mut lookup = table.look_up_key(key, self.get_retention_horizon(id));
+            if may_be_stored && lookup.records.is_empty() {
+                table.stored.extend_lookup(&mut lookup);
+            }
+            lookup
         };
         let tables = Lifetime::ALL.map(|lifetime| {
             look_up_key(lifetime, digests.key, digests.may_be_stored[lifetime as usize])

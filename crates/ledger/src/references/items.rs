@@ -72,7 +72,12 @@ impl State {
         let tables = self.references.iterate_tables();
         ReferenceSnapshot {
             tables: tables
-                .map(|table| table.create_snapshot(self.get_retention_horizon(table.get_id())))
+                .map(|table| {
+                    table.create_snapshot(
+                        self.get_retention_horizon(table.get_id()),
+                        self.has_page_store(),
+                    )
+                })
                 .collect(),
             key_usages: self.key_usages.clone(),
         }

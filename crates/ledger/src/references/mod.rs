@@ -4,13 +4,16 @@
 //! have a last time, and expire when a horizon passes it. That of the records never leads that of the payments.
 
 mod claim;
+mod index;
 mod items;
 mod key_usage;
 mod policy;
 mod prefetch;
 mod record;
+mod record_page;
 mod retention;
 mod rules;
+mod section;
 mod status;
 mod table;
 
@@ -22,10 +25,12 @@ pub(crate) use self::policy::ReferencePolicy;
 pub use self::policy::{BankPolicy, EarlierRecords, LifetimePolicy};
 pub(crate) use self::prefetch::prefetch_operation;
 pub use self::prefetch::{PrefetchedBatch, ReferencePrefetch};
+pub(crate) use self::record::DetailedRecord;
 pub use self::record::{ReferenceRecord, Verdict};
+pub use self::record_page::{RECORD_PAGE_BYTES, REFERENCE_PAGE_LENGTH};
 pub use self::status::{RecordStatus, StatusLookup};
 pub use self::table::{
-    REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReferenceEviction, ReferenceExtents,
-    ReferenceReads, StoredReferences, encode_reference_pages, find_index_length,
+    MissingPage, REFERENCE_PAGE_BYTES, ReferenceEviction, ReferenceExtents, ReferenceReads,
+    StoredReferences, encode_reference_pages, find_index_length, list_stored_pages,
 };
-pub(crate) use self::table::{REFERENCE_PAGE_TAG, ReferenceTables, TableId};
+pub(crate) use self::table::{REFERENCE_CHUNK_TAGS, ReferenceTables, TableId};

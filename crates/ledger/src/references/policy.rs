@@ -184,6 +184,14 @@ impl ReferencePolicy {
         }
     }
 
+    /// Returns the first of those times.
+    pub fn get_first_time(&self, date: PaymentDate) -> Micros {
+        match date {
+            PaymentDate::AcceptedAt(time) => time,
+            PaymentDate::Day(date) => self.get_time_zone(date).get_day_start(date),
+        }
+    }
+
     /// Returns the last time of a payment with `date`, if the ledger accepts it at `ledger_time`.
     pub fn check_date(
         &self,

@@ -4,13 +4,12 @@
 
 use std::sync::{Arc, Weak};
 
-use bytes::Bytes;
 use itertools::Itertools;
 use prefetch_index::prefetch_index;
-use wulan_types::{ChunkRange, CompactRequest, Lifetime, Micros, Operation};
+use wulan_types::{CompactRequest, Lifetime, Micros, Operation, RecordStore};
 
 use super::claim::{Claim, ClaimDigests, hash_payments};
-use super::table::StoredPages;
+use super::table::{StoredPages, TableLookup};
 use super::{
     ReferenceExtents, ReferencePolicy, ReferenceReads, ReferenceTables, StoredReferences, TableId,
 };
@@ -42,7 +41,8 @@ impl PrefetchedBatch {
             self.digests[index].filter(|own| usize::from(own.bank) < tables.count_banks())?;
         for (lifetime, may_be_stored) in Lifetime::ALL.into_iter().zip(&mut digests.may_be_stored) {
             let id = TableId { bank: digests.bank, lifetime };
-            // An eviction or an installation since the job began may have stored the key.
+            // An eviction or an installation since the job began may have stored the key. The
+            // filter then decides again, and the job's reads stay valid.
             *may_be_stored |=
                 self.stored[id.get_index()].as_ptr() != Arc::as_ptr(&tables[id].stored);
         }
@@ -80,7 +80,7 @@ impl ReferencePrefetch {
     pub fn look_up_batches<'a>(
         self,
         batches: impl Iterator<Item = &'a [CompactRequest]>,
-        read_ranges: impl FnOnce(&[ChunkRange]) -> Vec<Option<Bytes>>,
+        store: &dyn RecordStore,
     ) -> (Vec<PrefetchedBatch>, ReferenceExtents) {
         let mut reads = ReferenceReads::default();
         let stored: Arc<[_]> = self.stored.0.iter().map(Arc::downgrade).collect();
@@ -89,7 +89,7 @@ impl ReferencePrefetch {
             digests: self.look_up_requests(requests, &mut reads),
         };
         let batches = batches.map(create_batch).collect();
-        (batches, reads.load_extents(read_ranges).unwrap_or_default())
+        (batches, reads.load_extents(store).unwrap_or_default())
     }
 
     pub(crate) fn look_up_requests(
@@ -105,20 +105,20 @@ impl ReferencePrefetch {
             for lifetime in Lifetime::ALL {
                 let id = TableId { bank: group[0].bank, lifetime };
                 let pages = &self.stored.0[id.get_index()];
-                if pages.count_extents() == 0 {
+                if pages.is_empty() {
                     group
                         .iter_mut()
                         .for_each(|claim| claim.may_be_stored[lifetime as usize] = false);
                     continue;
                 }
                 let horizon = self.policy.get_retention_horizon(id, self.ledger_time);
-                pages.prefetch_keys(&keys);
-                for claim in group.iter_mut() {
-                    // A rollback can lower the horizon, so an expired record is not absent.
-                    let may_be_stored = !pages.list_candidates(&claim.key, 0).is_empty();
+                // A rollback can lower the horizon, so an expired record is not absent.
+                for (claim, may_be_stored) in group.iter_mut().zip(pages.test_keys(&keys)) {
                     claim.may_be_stored[lifetime as usize] = may_be_stored;
                     if may_be_stored {
-                        reads.0.extend(pages.list_candidates(&claim.key, horizon));
+                        let mut lookup = TableLookup::new(claim.key, horizon);
+                        pages.extend_lookup(&mut lookup);
+                        reads.add_lookup(&lookup);
                     }
                 }
             }

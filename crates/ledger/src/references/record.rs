@@ -1,16 +1,18 @@
 //! The one kind of record: a verdict on the content that has taken a key.
 
 use std::io;
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
-    ContentFingerprint, ContentRule, EntryPosition, Micros, RecordedContent, Rejection, decode,
-    hash_value,
+    AccountId, ContentFingerprint, ContentRule, EntryPosition, Micros, RecordedContent, Rejection,
+    SECOND, decode, hash_value,
 };
 
 use crate::duplicates::Fingerprint;
 
 pub(super) const RECORD_BYTES: usize = 55;
+pub(super) const DETAILED_RECORD_BYTES: usize = RECORD_BYTES + 8;
 /// Any lower verdict byte is the number of a rejection.
 const SETTLED_BYTE: u8 = u8::MAX;
 const UNVERIFIED_BYTE: u8 = u8::MAX - 1;
@@ -107,5 +109,58 @@ impl ReferenceRecord {
 
     pub(super) fn decode_bytes(encoding: &[u8; RECORD_BYTES]) -> Self {
         decode(encoding).expect("any RECORD_BYTES bytes encode a record")
+    }
+}
+
+/// What a record of a payment adds from rules version 7 on. The default stands for nothing.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct RecordDetails {
+    /// The index plus one.
+    payee_bank: u8,
+    payee_number: u32,
+    /// The start of the stated date, in [`Self::TIME_UNIT`].
+    stated_time: [u8; 3],
+}
+
+const _: () = assert!(wulan_types::MAX_BANK_COUNT < u8::MAX as usize);
+
+impl RecordDetails {
+    /// Every day of a real time zone starts at a multiple of it. 24 bits last for 478 years.
+    const TIME_UNIT: Micros = 900 * SECOND;
+
+    pub fn new(payee: AccountId, stated_time: Option<Micros>) -> Self {
+        let units = stated_time.map_or(0, |time| (time / Self::TIME_UNIT + 1).min((1 << 24) - 1));
+        Self {
+            payee_bank: payee.bank.0.saturating_add(1).try_into().unwrap_or(0),
+            payee_number: payee.number,
+            stated_time: std::array::from_fn(|index| units.to_le_bytes()[index]),
+        }
+    }
+}
+
+/// A record as its table holds it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct DetailedRecord {
+    pub record: ReferenceRecord,
+    pub details: RecordDetails,
+}
+
+impl DetailedRecord {
+    pub(super) fn decode_bytes(encoding: &[u8; DETAILED_RECORD_BYTES]) -> Self {
+        decode(encoding).expect("any DETAILED_RECORD_BYTES bytes encode a record")
+    }
+}
+
+impl From<ReferenceRecord> for DetailedRecord {
+    fn from(record: ReferenceRecord) -> Self {
+        Self { record, details: RecordDetails::default() }
+    }
+}
+
+impl Deref for DetailedRecord {
+    type Target = ReferenceRecord;
+
+    fn deref(&self) -> &ReferenceRecord {
+        &self.record
     }
 }

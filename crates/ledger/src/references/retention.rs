@@ -73,6 +73,11 @@ impl State {
             .saturating_sub(MAX_DAY_LENGTH)
     }
 
+    /// Returns whether new records have details, and their full pages go to the page store.
+    pub(crate) fn has_page_store(&self) -> bool {
+        self.totals.reference_policy.keeps_records_since.is_some()
+    }
+
     pub(crate) fn has_all_records(&self, bank: BankId) -> bool {
         let instant = TableId { bank, lifetime: Lifetime::Instant };
         self.totals.reference_policy.keeps_records_since.is_some()

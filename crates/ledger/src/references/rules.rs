@@ -12,7 +12,7 @@ use wulan_types::{
 };
 
 use super::claim::{Claim, ClaimDigests};
-use super::record::{ReferenceKey, ReferenceRecord, Verdict};
+use super::record::{DetailedRecord, RecordDetails, ReferenceKey, ReferenceRecord, Verdict};
 use super::retention::MAX_INSTANT_COPIES;
 use super::table::{ReferenceReads, TableId};
 use crate::append::push_with_prefetch;
@@ -96,8 +96,9 @@ impl State {
                     .and_then(|()| self.require_free_copy(id, digests.key))
                     .or(Err(Rejection::RecordNotRenewed))?;
                 let last_time = self.compute_renewed_time(id, claim.get_date(), last_time);
-                let record = ReferenceRecord { key: digests.key, last_time, ..held.record };
-                let record = self.insert_record(id, key_row, record);
+                let record = ReferenceRecord { key: digests.key, last_time, ..*held.record };
+                let record =
+                    self.insert_record(id, key_row, DetailedRecord { record, ..held.record });
                 if is_reserved {
                     self.renew_reservation(id, record);
                 }
@@ -131,7 +132,11 @@ impl State {
         };
         let ClaimDigests { key, rule, content, .. } = digests;
         let record = ReferenceRecord { key, rule, content, verdict, position, last_time };
-        let record = self.insert_record(id, key_row, record);
+        let details = match claim {
+            Claim::Payment(payment) => self.describe_transfer(payment.transfer),
+            _ => RecordDetails::default(),
+        };
+        let record = self.insert_record(id, key_row, DetailedRecord { record, details });
         if let Ok(Outcome::Reserved { deadline }) = result {
             self.open_reservation(request, key_row, record, deadline);
         }
@@ -226,20 +231,30 @@ impl State {
         require_condition(copy_count < MAX_INSTANT_COPIES, Rejection::RecordNotRenewed)
     }
 
+    pub(crate) fn describe_transfer(&self, transfer: &ReferencedTransfer) -> RecordDetails {
+        let policy = &self.totals.reference_policy;
+        let create_details = || {
+            let stated_time = transfer.terms.date.map(|date| policy.get_first_time(date));
+            RecordDetails::new(transfer.to, stated_time)
+        };
+        self.has_page_store().then(create_details).unwrap_or_default()
+    }
+
     /// Appends `record`, for at least one lifetime from now. Returns it with that time.
     pub(crate) fn insert_record(
         &mut self,
         id: TableId,
         key_row: u32,
-        mut record: ReferenceRecord,
+        DetailedRecord { mut record, details }: DetailedRecord,
     ) -> ReferenceRecord {
         let policy = &self.totals.reference_policy;
         let horizon = policy.get_share_horizon(id, self.totals.ledger_time);
         let window_us = policy.get_occupancy(id).window_us;
+        let is_listed = self.has_page_store();
         let (table, usages) =
             (&mut self.references[id], &mut self.key_usages[id.lifetime as usize]);
         record.last_time = record.last_time.max(self.totals.ledger_time).max(table.get_last_time());
-        table.push_record(record);
+        table.push_record(DetailedRecord { record, details }, is_listed);
         let mut usage = usages.get_element(key_row as usize);
         push_with_prefetch(&mut self.undo_log, Undo::Record { id, key_row, usage });
         usage.add_records(1, record.last_time, horizon, window_us);

@@ -11,7 +11,7 @@ use wulan_types::{
 use super::Reservation;
 use crate::Ledger;
 use crate::limits::require_condition;
-use crate::references::{ReferenceRecord, TableId, Verdict};
+use crate::references::{DetailedRecord, ReferenceRecord, TableId, Verdict};
 use crate::state::{State, Undo};
 
 /// The most open reservations of one bank's debits. It bounds every member's memory.
@@ -199,11 +199,9 @@ impl State {
             if let Some(record) =
                 record.filter(|own| own.last_time >= self.get_retention_horizon(id))
             {
-                self.insert_record(
-                    id,
-                    reservation.key_row,
-                    ReferenceRecord { verdict, position, ..record },
-                );
+                let record = ReferenceRecord { verdict, position, ..record };
+                let details = self.describe_transfer(&transfer);
+                self.insert_record(id, reservation.key_row, DetailedRecord { record, details });
             }
         }
         let reason =

@@ -85,6 +85,7 @@ impl Fixture {
     pub fn with_reference_limits(window_us: Micros, capacity: u32) -> Self {
         let mut genesis = Genesis::clone(&TestCluster::new(BANK_COUNT.into()).genesis);
         genesis.parameters.references = Some(ReferenceLimits { window_us, capacity });
+        genesis.parameters.instant_references = Some(ReferenceLimits::DEFAULT_INSTANT);
         Self::from_cluster(TestCluster::from_genesis(genesis, Arc::new(HashScheme)))
     }
 

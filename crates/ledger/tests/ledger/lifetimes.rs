@@ -161,6 +161,16 @@ fn the_rules_have_a_zone_in_the_west_only_from_its_first_day() {
     }
 }
 
+#[test]
+fn one_key_sustains_half_of_the_full_rate_in_a_new_ledger() {
+    let mut fixture = Fixture::new();
+    fixture.commit_requests(&[]);
+    for lifetime in Lifetime::ALL {
+        let rate = fixture.ledger.get_reference_usage(BankId(0), lifetime).sustainable_rate;
+        assert!(rate.key_per_s >= 30_000 && rate.bank_per_s >= 60_000, "{lifetime}: {rate:?}");
+    }
+}
+
 /// The capacities and the rates are scaled down alike.
 #[test]
 fn one_key_sustains_the_stated_rate_of_each_lifetime() {

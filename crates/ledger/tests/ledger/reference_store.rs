@@ -1,13 +1,11 @@
 //! A ledger whose reference pages are on disk behaves like one that holds them in memory.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
 use rand::{RngExt, SeedableRng};
 use wulan_ledger::{
     BlockExecution, Ledger, PrefetchedBatch, REFERENCE_PAGE_LENGTH, ReferenceExtents,
     ReferenceReads, StoredReferences,
 };
+use wulan_types::testing::{MemoryFiles, MemoryRecordStore};
 use wulan_types::*;
 
 use crate::fixture::*;
@@ -15,44 +13,51 @@ use crate::references::create_fixture_without_shares;
 
 const PAGE_LENGTH: u32 = REFERENCE_PAGE_LENGTH as u32;
 
-/// The chunks of the latest snapshot alone.
+/// The latest snapshot alone.
 #[derive(Default)]
-struct Disk(Vec<Chunk>);
+struct Disk {
+    chunks: Vec<Chunk>,
+    store: MemoryRecordStore,
+}
 
 impl Disk {
     fn write_snapshot(&mut self, ledger: &mut Ledger) {
-        let previous: BTreeMap<_, _> =
-            self.0.drain(..).map(|chunk| (chunk.digest, chunk.bytes)).collect();
         let snapshot = ledger.create_snapshot();
-        for chunk in snapshot.encode_chunks() {
-            let digest = chunk.digest;
-            self.0.push(Chunk::new(
-                chunk.encode_bytes().unwrap_or_else(|| previous[&digest].clone()),
-            ));
-        }
-        ledger.evict_references(snapshot.prepare_evictions());
+        snapshot.store_pages(&self.store, 0).unwrap();
+        let mut state = self.store.lock_files();
+        let encode_chunk = |chunk: wulan_ledger::SnapshotChunk| {
+            let file = RecordFile::Chunk(chunk.digest);
+            Chunk::new(chunk.encode_bytes().unwrap_or_else(|| state.files[&file].clone()))
+        };
+        self.chunks = snapshot.encode_chunks().map(encode_chunk).collect();
+        state.files.retain(|file, _| !matches!(file, RecordFile::Chunk(_)));
+        state.files.extend(
+            self.chunks.iter().map(|own| (RecordFile::Chunk(own.digest), own.bytes.clone())),
+        );
+        state.delete_expired_pages();
+        drop(state);
+        ledger.evict_references(snapshot.prepare_evictions(&self.store).unwrap());
+    }
+
+    fn assert_equal_snapshot(&self, ledger: &Ledger) {
+        assert!(self.chunks.iter().map(|chunk| chunk.bytes.clone()).eq(encode_ledger(ledger)));
     }
 
     fn restore_ledger(&self, genesis: &Genesis, mut known: StoredReferences) -> Ledger {
         let known_digests =
-            known.retain_pages(&Vec::from_iter(self.0.iter().map(|chunk| chunk.digest)));
-        let chunks = self.0.iter().filter(|chunk| !known_digests.contains(&chunk.digest));
+            known.retain_pages(&Vec::from_iter(self.chunks.iter().map(|chunk| chunk.digest)));
+        let chunks = self.chunks.iter().filter(|chunk| !known_digests.contains(&chunk.digest));
         let prefixes = chunks.map(|Chunk { bytes, digest }| Chunk {
             bytes: bytes.slice(..wulan_ledger::find_index_length(bytes).unwrap_or(bytes.len())),
             digest: *digest,
         });
-        Ledger::restore_stored(genesis, known, prefixes).unwrap()
-    }
-
-    fn read_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>> {
-        let read_range = |(digest, range): &ChunkRange| {
-            Some(self.0.iter().find(|chunk| chunk.digest == *digest)?.bytes.slice(range.clone()))
-        };
-        ranges.iter().map(read_range).collect()
+        let ledger = Ledger::restore_stored(genesis, known, prefixes).unwrap();
+        assert_eq!(ledger.open_pages(&self.store, 0).unwrap(), []);
+        ledger
     }
 
     fn load_extents(&self, reads: ReferenceReads) -> Option<ReferenceExtents> {
-        reads.load_extents(|ranges| self.read_ranges(ranges))
+        reads.load_extents(&self.store)
     }
 
     fn prefetch_requests(
@@ -61,7 +66,7 @@ impl Disk {
         requests: &[CompactRequest],
     ) -> PrefetchedBatch {
         let (mut batches, extents) = (ledger.create_prefetch().unwrap())
-            .look_up_batches([requests].into_iter(), |ranges| self.read_ranges(ranges));
+            .look_up_batches([requests].into_iter(), &self.store);
         ledger.add_prefetched_extents(extents);
         batches.remove(0)
     }
@@ -99,16 +104,38 @@ fn create_payments(
     requests.collect()
 }
 
-/// The window is 100 s. Even blocks have only new references, so they read only to count the held ones.
 #[test]
 fn outcomes_and_snapshots_do_not_depend_on_what_is_in_memory() {
+    compare_with_memory(u64::MAX, Disk::default());
+}
+
+/// One table has pages of both formats for a while.
+#[test]
+fn outcomes_and_snapshots_do_not_depend_on_the_index() {
+    compare_with_memory(30, Disk::default());
+}
+
+#[test]
+fn outcomes_and_snapshots_do_not_depend_on_the_salt_or_a_filter() {
+    let files = MemoryFiles { salt: 7, max_memory_bytes: Some(0), ..MemoryFiles::default() };
+    compare_with_memory(0, Disk { store: MemoryRecordStore::new(files), ..Disk::default() });
+}
+
+/// The window is 100 s. Even blocks have only new references, so they read only to count the held ones.
+/// Rules version 7 applies from `activation_step` on.
+fn compare_with_memory(activation_step: u64, mut disk: Disk) {
     let mut fixture = create_fixture_without_shares(3 * PAGE_LENGTH);
     let genesis = fixture.cluster.genesis.clone();
     let mut ledger = restore_ledger(&genesis, encode_ledger(&fixture.ledger)).unwrap();
-    let (mut disk, mut known) = (Disk::default(), StoredReferences::default());
+    let mut known = StoredReferences::default();
     let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
     let (mut next_number, mut read_counts) = (0, [0; 2]);
     for step in 0..90 {
+        let rules = Rules::from_version(if (step as u64) < activation_step { 6 } else { 7 });
+        [&mut fixture.ledger, &mut ledger].into_iter().for_each(|own| own.set_rules(rules));
+        if step % 11 == 0 {
+            disk.store.lock_files().delete_index();
+        }
         fixture.time += if step == 70 { 200 } else { random.random_range(1..14) } * SECOND;
         let payments = (0..random.random_range(2_000..7_000)).map(|_| {
             next_number += 1;
@@ -136,11 +163,7 @@ fn outcomes_and_snapshots_do_not_depend_on_what_is_in_memory() {
         ledger.roll_back();
         if step % 3 == 0 {
             disk.write_snapshot(&mut ledger);
-            let chunks = disk.0.iter().map(|chunk| chunk.bytes.clone());
-            assert!(
-                chunks.eq(encode_ledger(&fixture.ledger)),
-                "the snapshots of step {step} differ"
-            );
+            disk.assert_equal_snapshot(&fixture.ledger);
         }
         if step % 6 == 3 {
             ledger = disk.restore_ledger(&genesis, known);
@@ -152,7 +175,11 @@ fn outcomes_and_snapshots_do_not_depend_on_what_is_in_memory() {
 
 /// Returns a ledger whose only page, which begins with `reference`, is evicted.
 fn create_evicted_page(reference: &str) -> (Fixture, Disk) {
-    let (mut fixture, mut disk) = (Fixture::new(), Disk::default());
+    create_evicted_page_in(Fixture::new(), reference)
+}
+
+fn create_evicted_page_in(mut fixture: Fixture, reference: &str) -> (Fixture, Disk) {
+    let mut disk = Disk::default();
     let references =
         [reference.into()].into_iter().chain((1..PAGE_LENGTH).map(|number| number.to_string()));
     fixture.commit_requests(&create_payments(&fixture, references.map(|text| (text, 1))));
@@ -164,15 +191,26 @@ fn create_evicted_page(reference: &str) -> (Fixture, Disk) {
 
 #[test]
 fn a_repeat_does_not_execute_until_its_extent_is_read_intact() {
-    let (mut fixture, disk) = create_evicted_page("A");
+    [6, 7].into_iter().for_each(read_damaged_extent);
+}
+
+fn read_damaged_extent(version: RulesVersion) {
+    let (mut fixture, disk) =
+        create_evicted_page_in(Fixture::with_rules_version(Some(version)), "A");
     let requests = create_payments(&fixture, [("B", 1), ("A", 1)]);
     let reads = fixture.ledger.execute_block(3, fixture.time, requests.iter()).unwrap_err();
     let lookup = look_up_reference(&fixture.ledger, "A");
     assert_eq!(lookup.find_status(&ReferenceExtents::default()), Err(reads.clone()));
-    let mut bytes = disk.0[0].bytes.to_vec();
-    bytes[wulan_ledger::REFERENCE_PAGE_BYTES - 55 * REFERENCE_PAGE_LENGTH] ^= 1;
-    let damaged_disk = Disk(vec![Chunk { bytes: Bytes::from(bytes), digest: disk.0[0].digest }]);
-    assert!(damaged_disk.load_extents(reads.clone()).is_none());
+    let (file, offset) = match version {
+        6 => (
+            RecordFile::Chunk(disk.chunks[0].digest),
+            wulan_ledger::REFERENCE_PAGE_BYTES - 55 * REFERENCE_PAGE_LENGTH,
+        ),
+        _ => (RecordFile::Page(PageId { table: 0, number: 0 }), 0),
+    };
+    let mut files = disk.store.lock_files().clone();
+    files.flip_bit(file, offset);
+    assert!(reads.clone().load_extents(&MemoryRecordStore::new(files)).is_none());
     assert!(Disk::default().load_extents(reads).is_none());
     let entries = disk.execute_block(&mut fixture.ledger, 3, fixture.time, &requests).0.entries;
     let outcomes = entries.iter().map(|entry| entry.outcome);
@@ -182,7 +220,8 @@ fn a_repeat_does_not_execute_until_its_extent_is_read_intact() {
 /// The digests of the two references agree in their first 42 bits.
 #[test]
 fn a_false_positive_of_the_filter_settles_after_a_read() {
-    let (mut fixture, disk) = create_evicted_page("INV-1510631");
+    let (mut fixture, disk) =
+        create_evicted_page_in(Fixture::with_rules_version(Some(6)), "INV-1510631");
     let requests = create_payments(&fixture, [("INV-2090683", 1)]);
     let (execution, has_read) = disk.execute_block(&mut fixture.ledger, 3, fixture.time, &requests);
     assert_eq!((execution.entries[0].outcome, has_read), (Outcome::Settled, true));
@@ -291,7 +330,8 @@ fn retained_records_do_not_depend_on_what_is_in_memory() {
     let (mut next_number, mut old_outcomes) = (0, Vec::new());
     for step in 0..60 {
         // Replicas have dropped different expired pages when the retention begins.
-        let version = if step < 20 { BASE_RULES_VERSION } else { 6 };
+        let version =
+            BASE_RULES_VERSION + [20, 45].into_iter().filter(|&own| own <= step).count() as u16;
         fixture.ledger.set_rules(Rules::from_version(version));
         ledger.set_rules(Rules::from_version(version));
         fixture.time += random.random_range(1..14) * SECOND;
@@ -313,13 +353,65 @@ fn retained_records_do_not_depend_on_what_is_in_memory() {
         old_outcomes.extend(expected.entries[..50].iter().map(is_old_repeat).filter(|_| step > 30));
         if step % 3 == 1 {
             disk.write_snapshot(&mut ledger);
-            let chunks = disk.0.iter().map(|chunk| chunk.bytes.clone());
-            assert!(chunks.eq(encode_ledger(&fixture.ledger)), "snapshots differ at step {step}");
-            assert!(disk.0.iter().filter(|own| own.bytes.len() > 900_000).count() <= 6);
+            disk.assert_equal_snapshot(&fixture.ledger);
+            assert!(disk.chunks.iter().filter(|own| own.bytes.len() > 900_000).count() <= 6);
         }
         if step % 9 == 1 {
             ledger = disk.restore_ledger(&genesis, StoredReferences::default());
         }
     }
     assert!(old_outcomes.contains(&true) && old_outcomes.contains(&false));
+}
+
+#[test]
+fn an_eviction_repeats_no_read_of_a_prefetch() {
+    let (mut fixture, mut disk) = create_evicted_page("A");
+    let numbers = PAGE_LENGTH..2 * PAGE_LENGTH;
+    fixture.commit_requests(&create_payments(&fixture, numbers.map(|number| (number, 1))));
+    fixture.time += SECOND;
+    let requests = create_batch(&fixture, [("A", 1), ("B", 1)]);
+    let prefetched = disk.prefetch_requests(&mut fixture.ledger, &requests);
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.commit_requests(&[]);
+    let batches = [(&requests[..], Some(&prefetched))].into_iter();
+    let entries = fixture.ledger.execute_batches(5, fixture.time, batches).unwrap().entries;
+    let outcomes = entries.iter().map(|entry| entry.outcome);
+    assert!(outcomes.eq([Outcome::AlreadySettled { height: 1, index: 0 }, Outcome::Settled]));
+}
+
+/// Each ledger has stored its earlier pages, and then adds one.
+#[test]
+fn the_work_of_a_snapshot_does_not_depend_on_the_record_count() {
+    let [small, large] = [1, 12].map(|page_count| {
+        let mut genesis = Genesis::clone(&Fixture::new().cluster.genesis);
+        genesis.parameters.synthetic_reference_count =
+            u32::from(BANK_COUNT) * page_count * PAGE_LENGTH;
+        let cluster =
+            testing::TestCluster::from_genesis(genesis, std::sync::Arc::new(testing::HashScheme));
+        let (mut fixture, mut disk) = (Fixture::from_cluster(cluster), Disk::default());
+        fixture.commit_requests(&[]);
+        disk.write_snapshot(&mut fixture.ledger);
+        (0..BANK_COUNT).for_each(|_| _ = fixture.commit_requests(&[]));
+        fixture.commit_requests(&create_payments(&fixture, (0..PAGE_LENGTH).map(|own| (own, 1))));
+        let count_operations = |disk: &Disk| {
+            let state = disk.store.lock_files();
+            state.read_count + state.write_count
+        };
+        let previous_count = count_operations(&disk);
+        disk.write_snapshot(&mut fixture.ledger);
+        (disk.chunks.len(), count_operations(&disk) - previous_count)
+    });
+    assert_eq!((small, small.1), (large, 2));
+}
+
+#[test]
+fn a_restore_names_the_pages_that_the_disk_lacks() {
+    let (fixture, disk) = create_evicted_page("A");
+    let ledger = disk.restore_ledger(&fixture.cluster.genesis, StoredReferences::default());
+    let id = PageId { table: 0, number: 0 };
+    let expected = [(id, disk.store.read_record_page(id).unwrap().digest)];
+    let missing = ledger.open_pages(&MemoryRecordStore::default(), 1).unwrap();
+    assert!(missing.iter().map(|page| (page.id, page.digest)).eq(expected));
+    let listed = disk.chunks.iter().flat_map(|chunk| wulan_ledger::list_stored_pages(&chunk.bytes));
+    assert!(listed.eq(expected));
 }

@@ -248,6 +248,10 @@ TaskResult::History(result) => {
             TaskResult::ChunkStored { peer, height, index, is_valid } => {
                 self.snapshot_fetch.handle_chunk_stored(context, peer, height, index, is_valid)
             }
+            TaskResult::SnapshotInstalled(_, Err(LoadError::MissingPages(pages))) => {
+                self.snapshot_fetch.fetch_pages(context.now, pages);
+                context.send_input(Input::FinishLoad(None))
+            }
             TaskResult::SnapshotInstalled(certificate, loaded) => {
                 self.snapshot_fetch.finish_fetch();
                 if let Err(LoadError::Unsupported(version)) = loaded { context.require_rules_version(version); }

@@ -62,7 +62,7 @@ impl<'a> Recovery<'a> {
             Some(LoadError::Unavailable(cause)) => {
                 orderer.context.stop_replica(format!("cannot read the snapshot: {cause}"))
             }
-            Some(LoadError::Damaged) | None => {}
+            Some(LoadError::Damaged | LoadError::MissingPages(_)) | None => {}
         }
         orderer.snapshots.committed = snapshot.filter(|_| !is_damaged).map(Arc::new);
         Self {

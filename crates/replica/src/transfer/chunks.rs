@@ -1,4 +1,5 @@
-//! Downloads the chunks of one snapshot, in pieces whose size follows each link's speed.
+//! Downloads the chunks of one snapshot, and then the pages of references that they list, in pieces
+//! whose size follows each link's speed.
 //!
 //! Only a whole chunk can be verified. So one peer supplies all its pieces, and is to blame if
 //! the digest differs.
@@ -7,11 +8,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::BuildHasher;
 use std::sync::Arc;
 
-use wulan_ledger::REFERENCE_PAGE_BYTES;
+use wulan_ledger::{MissingPage, RECORD_PAGE_BYTES, REFERENCE_PAGE_BYTES};
 use wulan_types::{MAX_CHUNK_BYTES, Micros, ReplicaId, ReplicaSet, SECOND, SnapshotCertificate};
 
 use super::requests::{choose_peer, send_request};
-use super::stored_chunks::StoredChunks;
+use super::stored_chunks::{FIRST_PAGE_INDEX, StoredChunks};
 use super::tags::{FetchKind, FetchTag, Piece};
 use crate::context::Context;
 use crate::job::Task;
@@ -36,6 +37,8 @@ struct PartialChunk {
 
 pub(super) struct ChunkDownload {
     certificate: Arc<SnapshotCertificate>,
+    /// In ascending order.
+    pages: Vec<MissingPage>,
     /// The chunks that are not stored.
     missing: BTreeSet<u32>,
     /// The missing chunks that a job is verifying.
@@ -58,6 +61,7 @@ impl ChunkDownload {
     pub fn new(certificate: Arc<SnapshotCertificate>, missing: BTreeSet<u32>) -> Self {
         Self {
             certificate,
+            pages: Vec::new(),
             missing,
             verifying: BTreeSet::new(),
             partial_chunks: BTreeMap::new(),
@@ -65,6 +69,22 @@ impl ChunkDownload {
             limited_peers: ReplicaSet::default(),
             received_bytes: 0,
         }
+    }
+
+    /// Due once all chunks are stored.
+    pub fn add_pages(&mut self, pages: Vec<MissingPage>) {
+        self.missing.extend(pages.iter().map(|page| FIRST_PAGE_INDEX + page.index));
+        self.pages = pages;
+    }
+
+    fn find_page(&self, index: u32) -> Option<MissingPage> {
+        let index = index.checked_sub(FIRST_PAGE_INDEX)?;
+        Some(self.pages[self.pages.binary_search_by_key(&index, |page| page.index).ok()?])
+    }
+
+    /// Most chunks of a large snapshot are pages of some kind, which are about equally long.
+    fn estimate_chunk_bytes(&self) -> usize {
+        if self.pages.is_empty() { REFERENCE_PAGE_BYTES } else { RECORD_PAGE_BYTES }
     }
 
     pub fn is_complete(&self) -> bool {
@@ -77,7 +97,8 @@ impl ChunkDownload {
     }
 
     pub fn get_stored_chunks(&self) -> StoredChunks {
-        let first_index = self.missing.last().map_or(0, |index| index + 1);
+        let min_index = if self.pages.is_empty() { 0 } else { FIRST_PAGE_INDEX };
+        let first_index = self.missing.last().map_or(min_index, |index| index + 1);
         let missing_bits = (self.missing.iter().rev())
             .map_while(|index| 1u128.checked_shl(first_index - 1 - index));
         let preceding_bits = (!missing_bits.sum::<u128>()).to_le_bytes();
@@ -94,9 +115,8 @@ impl ChunkDownload {
         stored.is_none_or(|stored| stored.contains_chunk(index))
     }
 
-    /// Most chunks of a large snapshot are pages, and both kinds are about equally long.
     pub fn estimate_missing_bytes(&self) -> u64 {
-        (self.missing.len() * REFERENCE_PAGE_BYTES) as u64
+        (self.missing.len() * self.estimate_chunk_bytes()) as u64
     }
 
     /// Fills the windows of all peers, so the faulty ones cannot set the pace.
@@ -168,16 +188,16 @@ impl ChunkDownload {
             return None;
         }
         let get_window = |peer| context.fetches.peers[peer].get_window_bytes();
+        let chunk_bytes = self.estimate_chunk_bytes();
         let slow_chunks = self.missing.difference(&self.verifying).filter_map(|&index| {
             let working: Vec<_> = (self.list_partial_chunks(index))
                 .filter(|&(other, _)| is_in_flight(context, index, other))
                 .collect();
             let is_slow = |&(other, partial): &(ReplicaId, &PartialChunk)| {
-                let remaining_bytes =
-                    REFERENCE_PAGE_BYTES - partial.bytes.len() % REFERENCE_PAGE_BYTES;
+                let remaining_bytes = chunk_bytes - partial.bytes.len() % chunk_bytes;
                 context.now >= partial.started_at + HEDGING_DELAY * working.len() as u64
                     && remaining_bytes * self.count_partial_chunks(other) * get_window(peer)
-                        > REFERENCE_PAGE_BYTES * get_window(other)
+                        > chunk_bytes * get_window(other)
             };
             (self.may_have_chunk(context, peer, index) && working.iter().all(is_slow))
                 .then_some((working.len(), index))
@@ -192,14 +212,16 @@ impl ChunkDownload {
         let is_limited = self.limited_peers.contains(peer) && max_bytes < REFERENCE_PAGE_BYTES / 4;
         let max_bytes = if is_limited { 2 * max_bytes } else { max_bytes };
         let offset = self.partial_chunks[&(index, peer)].bytes.len();
-        let request = TransferRequest::Chunk {
-            height,
-            index,
-            offset: offset as u32,
-            max_bytes: max_bytes as u32,
-        };
         let tag = FetchTag::Piece(Piece { height, index, offset, max_bytes });
-        send_request(context, peer, request, tag, max_bytes.min(REFERENCE_PAGE_BYTES));
+        let request = match (self.find_page(index), offset as u32, max_bytes as u32) {
+            (Some(MissingPage { id, .. }), offset, max_bytes) => {
+                TransferRequest::Page { id, offset, max_bytes }
+            }
+            (None, offset, max_bytes) => {
+                TransferRequest::Chunk { height, index, offset, max_bytes }
+            }
+        };
+        send_request(context, peer, request, tag, max_bytes.min(self.estimate_chunk_bytes()));
     }
 
     /// Returns whether `response` is a piece, whether or not it is still needed.
@@ -231,7 +253,6 @@ impl ChunkDownload {
             }
         };
         self.received_bytes += bytes.len();
-        let manifest = &self.certificate.manifest;
         let partial = self.partial_chunks.get_mut(&(index, peer));
         let Some(partial) = partial.filter(|partial| partial.bytes.len() == offset) else {
             return true;
@@ -243,11 +264,13 @@ impl ChunkDownload {
             }
             return true;
         }
-        let (chunk, digest) =
-            (std::mem::take(&mut partial.bytes), manifest.chunk_digests[index as usize]);
+        let chunk = std::mem::take(&mut partial.bytes);
+        let (page, digest) = self.find_page(index).map(|page| (page.id, page.digest)).unzip();
+        let digest =
+            digest.unwrap_or_else(|| self.certificate.manifest.chunk_digests[index as usize]);
         self.partial_chunks.remove(&(index, peer));
         self.verifying.insert(index);
-        context.run_task(Task::StoreChunk { peer, height, index, digest, chunk });
+        context.run_task(Task::StoreChunk { peer, height, index, page, digest, chunk });
         true
     }
 

@@ -106,6 +106,18 @@ fn read_payload(
     Some((batch.filter(|batch| !batch.is_compact()).map(select_payload), byte_count))
 }
 
+/// Returns the response, and the bytes that it costs.
+fn select_piece(
+    chunk: Option<bytes::Bytes>,
+    offset: u32,
+    max_bytes: u32,
+) -> (TransferResponse, usize) {
+    let Some(chunk) = chunk else { return (TransferResponse::Unavailable, 0) };
+    let rest = chunk.get(offset as usize..).unwrap_or_default();
+    let piece = &rest[..rest.len().min(max_bytes as usize)];
+    (TransferResponse::Chunk(piece.to_vec()), piece.len().max(chunk.len() / READ_COST_DIVISOR))
+}
+
 /// Returns the response to `request`, and the bytes read for it.
 pub(crate) fn read_response(
     store: &dyn Store,
@@ -163,14 +175,10 @@ pub(crate) fn read_response(
         }
         TransferRequest::Chunk { height, index, offset, max_bytes } => {
             store.lease_snapshot(node, height);
-            store.read_chunk(height, index).map_or((TransferResponse::Unavailable, 0), |chunk| {
-                let rest = chunk.get(offset as usize..).unwrap_or_default();
-                let piece = &rest[..rest.len().min(max_bytes as usize)];
-                (
-                    TransferResponse::Chunk(piece.to_vec()),
-                    piece.len().max(chunk.len() / READ_COST_DIVISOR),
-                )
-            })
+            select_piece(store.read_chunk(height, index).ok(), offset, max_bytes)
+        }
+        TransferRequest::Page { id, offset, max_bytes } => {
+            select_piece(store.read_record_page(id).ok().map(|page| page.bytes), offset, max_bytes)
         }
         TransferRequest::SnapshotLease { height } if store.lease_snapshot(node, height) => {
             (TransferResponse::SnapshotLease, 0)

@@ -215,6 +215,7 @@ impl TransferServer {
         let refusal = matches!(
             request,
             TransferRequest::Chunk { .. }
+                | TransferRequest::Page { .. }
                 | TransferRequest::Batches(_)
                 | TransferRequest::Headers { .. }
                 | TransferRequest::Metadata { .. }

@@ -355,6 +355,17 @@ impl SnapshotFetch {
         }
     }
 
+    /// Continues with the `pages` of references that the installation has found missing.
+    pub fn fetch_pages(&mut self, now: Micros, pages: Vec<wulan_ledger::MissingPage>) {
+        if let Some(fetch) = &mut self.fetch
+            && let Some(download) = &mut fetch.download
+        {
+            tracing::info!(page_count = pages.len(), "fetching pages of references");
+            download.add_pages(pages);
+            (fetch.is_installing, fetch.progressed_at) = (false, now);
+        }
+    }
+
     pub fn finish_fetch(&mut self) {
         self.fetch = None;
         self.has_finished_fetch = true;

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Bound;
 use std::sync::Arc;
 
-use wulan_types::{Committee, Digest, Height, Micros, SECOND};
+use wulan_types::{Committee, Digest, Height, Micros, PageId, SECOND};
 
 use super::files::FilePair;
 use super::local::History;
@@ -12,7 +12,7 @@ use super::reader::HistoryReader;
 use super::segment::SegmentVerifier;
 use super::stored_block::VerificationDepth;
 use crate::manifest::{ManifestFile, ScrubProgress};
-use crate::snapshots::{ChunkStore, list_scrubbed_states, scrub_chain_state};
+use crate::snapshots::{ChunkStore, PageStore, list_scrubbed_states, scrub_chain_state};
 
 /// A small history is read faster, and more often, than the period demands.
 const MIN_BYTES_PER_S: u64 = 10_000_000;
@@ -26,6 +26,8 @@ const MAX_CREDIT_DURATION: Micros = SECOND;
 const MIN_STEP_BYTES: u64 = 256;
 /// The failed reads of a chunk, about a second apart, after which it counts as damaged.
 const MAX_FAILED_READS: u32 = 20;
+/// About the size of a page of references.
+const PAGE_BYTES: u64 = 1_150_000;
 const SAVE_INTERVAL: Micros = 60 * SECOND;
 
 /// Blocks move from the log to fragments and from those to segments. A pass visits them in that
@@ -37,6 +39,8 @@ enum Cursor {
     States(Vec<(Height, std::path::PathBuf)>),
     /// The chunks of the snapshot that remain, with their lengths.
     Chunks(Vec<(Digest, u64)>),
+    /// The pages of references that remain, by table.
+    Pages(Vec<std::ops::Range<u64>>),
 }
 
 pub(crate) struct Scrubber {
@@ -53,6 +57,8 @@ pub(crate) struct Scrubber {
     failed_read_count: u32,
     /// The size of the snapshot in the latest pass.
     snapshot_bytes: u64,
+    /// The same for its pages of references.
+    page_bytes: u64,
     /// Verifies the chain states, which have no checksum.
     pub committee: Option<Arc<Committee>>,
 }
@@ -74,6 +80,7 @@ impl Scrubber {
             saved_at: 0,
             failed_read_count: 0,
             snapshot_bytes: 0,
+            page_bytes: 0,
             committee: None,
         }
     }
@@ -83,13 +90,14 @@ impl Scrubber {
         history: &History,
         manifest: &ManifestFile,
         chunks: &ChunkStore,
+        pages: &PageStore,
         now: Micros,
     ) -> io::Result<()> {
         let elapsed = self.stepped_at.replace(now).map_or(0, |time| now.saturating_sub(time));
         let (previous_progress, previous_pass_count) = (self.progress, self.pass_count);
         // Nothing in a new directory is older than this.
         self.progress.verified_at.get_or_insert(now);
-        let stored_bytes = history.get_file_bytes() + self.snapshot_bytes;
+        let stored_bytes = history.get_file_bytes() + self.snapshot_bytes + self.page_bytes;
         let interval = (stored_bytes / MIN_BYTES_PER_S * IDLE_FACTOR * SECOND)
             .clamp(MIN_PASS_INTERVAL, MAX_PASS_INTERVAL)
             .min(self.period_s.saturating_mul(SECOND));
@@ -105,7 +113,7 @@ impl Scrubber {
         self.credit_bytes = self.credit_bytes.min(0) + credit_bytes as i64;
         while self.cursor.is_some() && self.credit_bytes >= 0 {
             self.credit_bytes -=
-                self.verify_next_item(history, manifest, chunks)?.max(MIN_STEP_BYTES) as i64;
+                self.verify_next_item(history, manifest, chunks, pages)?.max(MIN_STEP_BYTES) as i64;
         }
         if self.progress == previous_progress {
             return Ok(());
@@ -124,6 +132,7 @@ impl Scrubber {
         history: &History,
         manifest: &ManifestFile,
         chunks: &ChunkStore,
+        pages: &PageStore,
     ) -> io::Result<u64> {
         if let Some((pair, mut verifier)) = self.current.take() {
             let result = verifier.verify_next_height(VerificationDepth::Checksums, &mut |_| {});
@@ -170,6 +179,19 @@ impl Scrubber {
                     result?;
                     remaining.pop();
                     return Ok(length);
+                }
+                let numbers = pages.list_pages(manifest.get_manifest().get_snapshot_height());
+                self.page_bytes =
+                    numbers.iter().map(|own| (own.end - own.start) * PAGE_BYTES).sum();
+                self.cursor = Some(Cursor::Pages(numbers));
+            }
+            Some(Cursor::Pages(ref mut remaining)) => {
+                let mut tables = (0..).zip(remaining);
+                if let Some(id) =
+                    tables.find_map(|(table, own)| Some(PageId { table, number: own.next()? }))
+                {
+                    // The store records a failure, unless the page has expired meanwhile.
+                    return Ok(pages.read_page(id, true).map_or(0, |_| PAGE_BYTES));
                 }
                 (self.cursor, self.progress.next_height) = (None, None);
                 self.progress.verified_at = self.progress.started_at;

@@ -10,6 +10,7 @@ use wulan_types::{Height, ReplicaId, SnapshotCertificate, SnapshotManifest};
 use super::chain_states::write_chain_state;
 use super::chunks::ChunkStore;
 use super::leases::SnapshotLeases;
+use super::pages::PageStore;
 use crate::frame::{FrameKind, decode_batch};
 use crate::history::{History, Sealer, is_transient_error};
 use crate::layout::{Layout, Location};
@@ -21,6 +22,7 @@ pub(crate) struct CommittedParts {
     pub layout: Layout,
     pub manifest: Arc<ManifestFile>,
     pub chunks: Arc<ChunkStore>,
+    pub pages: Arc<PageStore>,
     pub log_queue: Arc<LogQueue>,
     pub allocator: Arc<Allocator>,
     pub history: Arc<History>,
@@ -90,6 +92,7 @@ impl Snapshots {
         if previous.is_some_and(|previous| previous.height >= height) {
             return Ok(());
         }
+        self.parts.pages.check_suspects(height)?;
         chunks.sync_snapshot(&certificate.manifest)?;
         let certificate_digest = chunks.write_certificate(certificate)?;
         if !is_disk_full && state_height.is_none_or(|last| history.has_segment_end(last..height)) {
@@ -141,7 +144,14 @@ impl Snapshots {
         let mut leases = self.leases.lock();
         let retained = leases.record_commit(manifest.snapshots.iter().map(|own| own.height));
         (self.parts.chunks)
-            .retain_snapshots(|height| height >= height_limit || retained.contains(&height))
+            .retain_snapshots(|height| height >= height_limit || retained.contains(&height))?;
+        drop(leases);
+        if let Some(&oldest_height) = retained.first()
+            && let Err(error) = self.parts.pages.delete_expired_pages(oldest_height)
+        {
+            tracing::warn!(%error, "cannot delete expired pages of references");
+        }
+        Ok(())
     }
 
     /// Syncs the log, and moves all that is still needed out of the part that `snapshot` covers.

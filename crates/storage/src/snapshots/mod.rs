@@ -5,6 +5,8 @@ mod checkpoints;
 mod chunks;
 mod commit;
 mod leases;
+mod pages;
+mod records;
 mod store;
 
 pub use chain_states::{adopt_chain_state, verify_chain_state};
@@ -15,4 +17,5 @@ pub(crate) use checkpoints::CheckpointFiles;
 pub(crate) use chunks::ChunkStore;
 pub(crate) use commit::{CommittedParts, Snapshots};
 pub use leases::SnapshotLeases;
+pub(crate) use pages::PageStore;
 pub use store::{CheckpointStore, SnapshotStore};

@@ -5,12 +5,12 @@ use std::ops::RangeInclusive;
 
 use bytes::Bytes;
 use wulan_types::{
-    CheckpointPage, Chunk, ChunkRange, Digest, Height, ReplicaId, SnapshotCertificate,
+    CheckpointPage, Chunk, Digest, Height, RecordStore, ReplicaId, SnapshotCertificate,
 };
 
 use crate::history::ReadError;
 
-pub trait SnapshotStore: Send + Sync {
+pub trait SnapshotStore: RecordStore {
     /// Stores one chunk of the snapshot at `height`. It writes no bytes if [`Self::link_chunk`] succeeds.
     fn write_chunk(&self, height: Height, index: u32, chunk: &Chunk) -> io::Result<()> {
         self.write_chunk_with_prefix(height, index, chunk, None)
@@ -38,9 +38,6 @@ pub trait SnapshotStore: Send + Sync {
 
     /// Makes the next start verify every byte of its snapshot.
     fn report_chunk_damage(&self);
-
-    /// Reads parts of chunks that any stored snapshot has, possibly in parallel. It verifies nothing.
-    fn read_chunk_ranges(&self, ranges: &[ChunkRange]) -> Vec<Option<Bytes>>;
 
     /// Keeps the snapshot at `height` for `peer` during the next two commits. Returns whether it is stored.
     fn lease_snapshot(&self, peer: ReplicaId, height: Height) -> bool;

@@ -18,6 +18,7 @@ mod history;
 mod legacy;
 mod log;
 mod ownership;
+mod pages;
 mod pruning;
 mod queries;
 mod scrub;

@@ -1,7 +1,7 @@
 //! Peers that read the chunks of a snapshot while it is written.
 
 use wulan_storage::{Recovery, SnapshotStore};
-use wulan_types::Chunk;
+use wulan_types::{Chunk, RecordFile, RecordStore};
 
 use crate::blocking_disk::BlockingDisk;
 use crate::chain::CLUSTER_ID;
@@ -27,5 +27,8 @@ fn read_of_an_unfinished_chunk_does_not_discard_the_finished_one() {
     *disk.after_opening.lock() =
         Some(Box::new(move || writer.write_chunk(10, 0, &written).unwrap()));
     _ = store.read_chunk(10, 0);
-    assert_eq!(store.read_chunk_ranges(&[(chunk.digest, 0..1_000)]), [Some(chunk.bytes)]);
+    assert_eq!(
+        store.read_ranges(&[(RecordFile::Chunk(chunk.digest), 0..1_000)]),
+        [Some(chunk.bytes)]
+    );
 }

@@ -118,9 +118,16 @@ pub struct ReferenceLimits {
 }
 
 impl ReferenceLimits {
-    /// One key sustains 120,000 payments a second with it. It need not shrink with the number of banks,
-    /// because the ledger's throughput bounds the records of all banks together.
+    /// Those of a genesis from before rules version 7 that names none.
     pub const DEFAULT_INSTANT: Self = Self { window_us: 900 * SECOND, capacity: 300_000_000 };
+
+    /// Returns those of a later genesis. One key sustains 30,000 records a second with them, which is the
+    /// largest bank's share of 60,000 among four banks, or twice that among 31. They need not shrink with the
+    /// number of banks, because the ledger's throughput bounds the records of all banks together.
+    pub fn create_default(lifetime: Lifetime) -> Self {
+        let windows_us = [DEFAULT_REFERENCE_WINDOW, Self::DEFAULT_INSTANT.window_us];
+        Self::new(windows_us[lifetime as usize], 56_000_000_000)
+    }
 
     /// Rounds a `capacity` above 2^31 up to a multiple of 1,024.
     pub fn new(window_us: Micros, capacity: u64) -> Self {

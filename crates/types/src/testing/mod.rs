@@ -3,6 +3,7 @@
 mod chain;
 mod encryption;
 mod inconsistency;
+mod record_store;
 mod references;
 mod scheme;
 
@@ -11,6 +12,7 @@ use std::sync::Arc;
 pub use self::chain::{TestChain, create_transfer_entry};
 pub use self::encryption::EncryptionModel;
 pub use self::inconsistency::*;
+pub use self::record_store::{MemoryFiles, MemoryRecordStore};
 pub use self::references::{ModelRequest, ReferenceModel};
 pub use self::scheme::{ModelHost, SchemeModel};
 use crate::{

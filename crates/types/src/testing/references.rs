@@ -276,7 +276,10 @@ impl ReferenceModel {
                 Lifetime::Instant => 0,
             };
             let mut limits = genesis.get_reference_limits(BankId(bank), lifetime);
-            limits.capacity = limits.capacity.saturating_add(synthetic_count);
+            limits = ReferenceLimits::new(
+                limits.window_us,
+                limits.get_capacity() + u64::from(synthetic_count),
+            );
             Table {
                 limits,
                 payment_horizon: 0,

@@ -93,7 +93,7 @@ pub enum ProposeCommand {
         /// Set those of instant payments, instead of the standard ones
         #[arg(long)]
         instant: bool,
-        /// The most references at a time; each takes about 6 bytes of every replica's memory, and 61 of its disk
+        /// The most references at a time; each takes up to 1.2 bytes of every replica's memory, and 81 of its disk
         #[arg(long, value_name = "COUNT", required_unless_present = "rate")]
         capacity: Option<u64>,
         /// Derive the capacity from the payments a second that one key must sustain; an instant one assumes the standard lifetime of 7 days

@@ -193,7 +193,7 @@ fn create_cluster(
         currency,
         retention,
         agents: create_agents(replica_count)?,
-        ..Parameters::new(policy, members.len())
+        ..Parameters::create_with_latest_rules(policy)
     };
     let genesis = Genesis { name: "testnet".into(), parameters, members };
     for (home_directory, secrets, config) in &homes {

@@ -114,7 +114,7 @@ impl<'a> Audit<'a> {
         let directory = &self.history.directory;
         let (watermark, last_height) = directory.get_heights().into_inner();
         // A running replica soon deletes its snapshots, so they come first.
-        self.chain_states = ChainStates::read_snapshots(directory)?;
+        self.chain_states = std::mem::take(&mut self.chain_states).read_snapshots(directory)?;
         self.totals.snapshot_count = self.chain_states.count_snapshots();
         let parts = list_parts(self.history, &self.verified_heights)?;
         for parts in parts.chunks(PARTS_PER_THREAD * rayon::current_num_threads()) {

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 use wulan_storage::history::ReadError;
 use wulan_storage::{HistoryDirectory, verify_chain_state};
-use wulan_types::{Committee, Height, SnapshotCertificate, hash_chunk};
+use wulan_types::{Committee, Digest, Height, SnapshotCertificate, hash_chunk};
 
 /// A snapshot's certificate with its first chunk, which holds the learner's state.
 pub type ChainState = (SnapshotCertificate, Vec<u8>);
@@ -16,29 +16,46 @@ pub struct ChainStates {
     /// Those of whole snapshots, which a running replica soon deletes.
     snapshots: BTreeMap<Height, ChainState>,
     heights: BTreeSet<Height>,
+    /// The pages of references in `snapshots`. They never change, so a later pass reads only new ones.
+    verified_pages: BTreeSet<Digest>,
 }
 
-/// Returns the first chunk.
-fn verify_chunks(directory: &HistoryDirectory, snapshot: &SnapshotCertificate) -> Result<Vec<u8>> {
+/// Returns the first chunk, and the pages that the others list. It reads no page that `is_verified`.
+fn verify_chunks(
+    directory: &HistoryDirectory,
+    snapshot: &SnapshotCertificate,
+    is_verified: impl Fn(&Digest) -> bool + Sync,
+) -> Result<(Vec<u8>, Vec<Digest>)> {
     let height = snapshot.manifest.height;
     let read_chunk = |index| {
         (directory.read_chunk(height, index as u32))
             .with_context(|| format!("the snapshot at height {height} is unreadable"))
     };
-    snapshot.manifest.chunk_digests.par_iter().enumerate().try_for_each(|(index, digest)| {
+    let lists = snapshot.manifest.chunk_digests.par_iter().enumerate().map(|(index, digest)| {
+        let chunk = read_chunk(index)?;
         ensure!(
-            hash_chunk(&read_chunk(index)?) == *digest,
+            hash_chunk(&chunk) == *digest,
             "chunk {index} of the snapshot at height {height} does not match its certificate"
+        );
+        Ok(wulan_ledger::list_stored_pages(&chunk))
+    });
+    let pages = lists.collect::<Result<Vec<_>>>()?.concat();
+    pages.par_iter().filter(|(_, digest)| !is_verified(digest)).try_for_each(|&(id, digest)| {
+        let page = (directory.read_record_page(id))
+            .with_context(|| format!("the snapshot at height {height} is unreadable"))?;
+        ensure!(
+            page.digest == digest,
+            "{id:?} of the snapshot at height {height} does not match its certificate"
         );
         Ok(())
     })?;
-    Ok(read_chunk(0)?.into())
+    Ok((read_chunk(0)?.into(), pages.into_iter().map(|(_, digest)| digest).collect()))
 }
 
 impl ChainStates {
     /// Verifies the chunks of the snapshots, but no signature yet.
-    pub fn read_snapshots(directory: &HistoryDirectory) -> Result<Self> {
-        let mut snapshots = BTreeMap::new();
+    pub fn read_snapshots(self, directory: &HistoryDirectory) -> Result<Self> {
+        let (mut snapshots, mut verified_pages) = (BTreeMap::new(), BTreeSet::new());
         for result in directory.list_snapshots() {
             let height = match &result {
                 Ok(snapshot) => snapshot.manifest.height,
@@ -48,14 +65,18 @@ impl ChainStates {
             let state = (result
                 .with_context(|| format!("the snapshot at height {height} is unreadable")))
             .and_then(|snapshot| {
-                verify_chunks(directory, &snapshot).map(|chunk| (snapshot, chunk))
+                let is_verified =
+                    |page: &_| self.verified_pages.contains(page) || verified_pages.contains(page);
+                let (chunk, pages) = verify_chunks(directory, &snapshot, is_verified)?;
+                verified_pages.extend(pages);
+                Ok((snapshot, chunk))
             });
             if state.is_ok() || directory.has_snapshot(height)? {
                 snapshots.insert(height, state?);
             }
         }
         let heights = directory.list_chain_states()?.into_iter().chain(snapshots.keys().copied());
-        Ok(Self { heights: heights.collect(), snapshots })
+        Ok(Self { heights: heights.collect(), snapshots, verified_pages })
     }
 
     pub fn count_snapshots(&self) -> u64 {

@@ -54,6 +54,7 @@ impl Default for StorageSettings {
 impl StorageSettings {
     pub(super) fn create_config(&self) -> StorageConfig {
         StorageConfig {
+            reference_index_bytes: 16 << 20,
             log_file_bytes: self.log_file_bytes,
             reserve_bytes: Some(self.reserve_bytes),
             scrub_period_s: self.scrub_period_s,

@@ -71,7 +71,9 @@ impl Kind {
                 TransferRequest::Batches(_) => TransferResponseKind::Batches,
                 TransferRequest::Payloads(_) => TransferResponseKind::Payloads,
                 TransferRequest::SnapshotCertificate => TransferResponseKind::SnapshotCertificate,
-                TransferRequest::Chunk { .. } => TransferResponseKind::Chunk,
+                TransferRequest::Chunk { .. } | TransferRequest::Page { .. } => {
+                    TransferResponseKind::Chunk
+                }
                 TransferRequest::SnapshotLease { .. } => TransferResponseKind::SnapshotLease,
             }),
             _ => return None,
@@ -261,6 +263,10 @@ impl Forger<'_> {
             TransferRequestKind::SnapshotCertificate => TransferRequest::SnapshotCertificate,
             TransferRequestKind::Chunk => {
                 TransferRequest::Chunk { height, index: 0, offset: 1, max_bytes: u32::MAX }
+            }
+            TransferRequestKind::Page => {
+                let id = wulan_types::PageId { table: 0, number: height % 2 };
+                TransferRequest::Page { id, offset: 1, max_bytes: u32::MAX }
             }
             TransferRequestKind::SnapshotLease => TransferRequest::SnapshotLease { height },
         }

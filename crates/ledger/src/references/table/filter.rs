@@ -1,4 +1,4 @@
-//! Maps a key to the extents that may hold it, in at most 5.5 bytes for each key.
+//! Maps a key to the extents from before rules version 7 that may hold it, in at most 5.5 bytes for each key.
 //!
 //! The filter is a list of immutable sorted runs, each for consecutive extents. An element of a run
 //! is a key's prefix followed by its extent's index in the run. The low 40 bits are stored, and the
@@ -9,8 +9,8 @@ use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 
-use super::page::{EXTENT_LENGTH, KeyPrefix};
 use crate::references::record::ReferenceKey;
+use crate::references::record_page::{EXTENT_LENGTH, KeyPrefix};
 
 /// An unused key matches one of n keys with a probability of n / 2^42.
 const PREFIX_BITS: u32 = 42;

@@ -3,10 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::page::{Page, REFERENCE_PAGE_LENGTH, TableId};
+use super::page::{Page, TableId};
 use crate::append::PREFETCH_DISTANCE;
 use crate::paged_array::PagedArray;
-use crate::references::record::{ReferenceKey, ReferenceRecord};
+use crate::references::record::{DetailedRecord, ReferenceKey};
+use crate::references::record_page::REFERENCE_PAGE_LENGTH;
 
 /// Like `slice::partition_point`, for the indexes below `length`. A result of 0 takes one probe.
 pub(super) fn find_partition_point(length: usize, predicate: impl Fn(usize) -> bool) -> usize {
@@ -22,27 +23,32 @@ pub(super) fn find_partition_point(length: usize, predicate: impl Fn(usize) -> b
 #[derive(Clone)]
 pub(super) struct RecordLog {
     pub id: TableId,
-    pub full_pages: VecDeque<Arc<Page>>,
+    /// The full pages from before rules version 7.
+    pub chunk_pages: VecDeque<Arc<Page>>,
+    /// The later ones, for the page store.
+    pub full_pages: VecDeque<Arc<[DetailedRecord]>>,
     /// Copy-on-write, so that a snapshot copies no record on the core thread.
-    open_page: PagedArray<ReferenceRecord>,
+    open_page: PagedArray<DetailedRecord>,
     open_length: usize,
 }
 
 impl RecordLog {
     pub fn new(id: TableId) -> Self {
-        Self { id, full_pages: VecDeque::new(), open_page: PagedArray::default(), open_length: 0 }
+        let (chunk_pages, full_pages, open_page) = Default::default();
+        Self { id, chunk_pages, full_pages, open_page, open_length: 0 }
     }
 
     pub fn count_records(&self) -> usize {
-        self.full_pages.len() * REFERENCE_PAGE_LENGTH + self.open_length
+        (self.chunk_pages.len() + self.full_pages.len()) * REFERENCE_PAGE_LENGTH + self.open_length
     }
 
     /// `index` is less than [`Self::count_records`].
-    pub fn get_record(&self, index: usize) -> ReferenceRecord {
-        let index_in_page = index % REFERENCE_PAGE_LENGTH;
-        match self.full_pages.get(index / REFERENCE_PAGE_LENGTH) {
-            Some(page) => page.get_record(index_in_page),
-            None => self.open_page.get_element(index_in_page),
+    pub fn get_record(&self, index: usize) -> DetailedRecord {
+        let (page, index) = (index / REFERENCE_PAGE_LENGTH, index % REFERENCE_PAGE_LENGTH);
+        match page.checked_sub(self.chunk_pages.len()).map(|page| self.full_pages.get(page)) {
+            None => self.chunk_pages[page].get_record(index).into(),
+            Some(Some(records)) => records[index],
+            Some(None) => self.open_page.get_element(index),
         }
     }
 
@@ -53,28 +59,37 @@ impl RecordLog {
     }
 
     pub fn iterate_keys(&self) -> impl Iterator<Item = ReferenceKey> {
-        (self.full_pages.iter().flat_map(|page| page.iterate_keys()))
+        (self.chunk_pages.iter().flat_map(|page| page.iterate_keys()))
+            .chain(self.full_pages.iter().flat_map(|page| page.iter().map(|record| record.key)))
             .chain(self.iterate_open_records().map(|record| record.key))
     }
 
-    fn iterate_open_records(&self) -> impl ExactSizeIterator<Item = ReferenceRecord> {
+    pub fn iterate_open_records(&self) -> impl ExactSizeIterator<Item = DetailedRecord> {
         (0..self.open_length).map(|index| self.open_page.get_element(index))
     }
 
-    pub fn push_record(&mut self, record: ReferenceRecord) {
+    /// `is_listed` tells where the page belongs if `record` fills it.
+    pub fn push_record(&mut self, record: DetailedRecord, is_listed: bool) {
         self.open_page.set_element(self.open_length, record);
         self.open_length += 1;
         self.open_page.prefetch_element(self.open_length + PREFETCH_DISTANCE);
         if self.open_length == REFERENCE_PAGE_LENGTH {
-            self.full_pages.push_back(self.encode_open_page().into());
+            match is_listed {
+                true => self.full_pages.push_back(self.iterate_open_records().collect()),
+                false => self.chunk_pages.push_back(self.encode_open_page().into()),
+            }
             self.open_length = 0;
         }
     }
 
-    pub fn pop_record(&mut self) -> Option<ReferenceRecord> {
+    pub fn pop_record(&mut self) -> Option<DetailedRecord> {
         if self.open_length == 0 {
-            for (index, record) in self.full_pages.pop_back()?.iterate_records().enumerate() {
-                self.open_page.set_element(index, record);
+            let start = self.count_records().checked_sub(REFERENCE_PAGE_LENGTH)?;
+            for index in 0..REFERENCE_PAGE_LENGTH {
+                self.open_page.set_element(index, self.get_record(start + index));
+            }
+            if self.full_pages.pop_back().is_none() {
+                self.chunk_pages.pop_back();
             }
             self.open_length = REFERENCE_PAGE_LENGTH;
         }
@@ -82,7 +97,8 @@ impl RecordLog {
         Some(self.open_page.get_element(self.open_length))
     }
 
+    /// In the format before rules version 7.
     pub fn encode_open_page(&self) -> Page {
-        Page::encode_records(self.id, self.iterate_open_records())
+        Page::encode_records(self.id, self.iterate_open_records().map(|own| own.record))
     }
 }

@@ -1,9 +1,11 @@
 //! The records of one bank and lifetime: a log in order of expiry, in pages. The full pages that a
-//! snapshot has written are only on disk, behind a filter. The rest has a hash index in memory.
+//! snapshot has written are only on disk, behind an index. The rest has a hash index in memory.
 
 mod filter;
+mod listed;
 mod log;
 mod page;
+mod page_list;
 mod reads;
 mod snapshot;
 mod stored;
@@ -13,22 +15,22 @@ use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use wulan_types::{BankId, Lifetime, Micros};
+use wulan_types::{BankId, Lifetime, Micros, PageId};
 
 use self::log::{RecordLog, find_partition_point};
-use self::page::EXTENT_LENGTH;
-pub use self::page::{
-    REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, encode_reference_pages, find_index_length,
-};
-pub(crate) use self::page::{REFERENCE_PAGE_TAG, TableId};
+pub(crate) use self::page::TableId;
+pub use self::page::{REFERENCE_PAGE_BYTES, encode_reference_pages, find_index_length};
 pub(super) use self::reads::TableLookup;
 pub use self::reads::{ReferenceExtents, ReferenceReads};
-pub use self::snapshot::ReferenceEviction;
+pub(crate) use self::snapshot::REFERENCE_CHUNK_TAGS;
 pub(super) use self::snapshot::TableSnapshot;
+pub use self::snapshot::{MissingPage, ReferenceEviction, list_stored_pages};
 pub(super) use self::stored::StoredPages;
 pub use self::stored::StoredReferences;
+use self::synthetic::SyntheticPages;
 use super::key_usage::KeyUsage;
-use super::record::{ReferenceKey, ReferenceRecord};
+use super::record::{DetailedRecord, ReferenceKey};
+use super::record_page::{EXTENT_LENGTH, REFERENCE_PAGE_LENGTH};
 use crate::hash_index::HashIndex;
 
 /// The tables of all banks, by [`TableId::get_index`].
@@ -78,8 +80,7 @@ impl IndexMut<TableId> for ReferenceTables {
 pub(crate) struct ReferenceTable {
     /// The highest counter of one key. It is local, and only reported: no rollback reverts it.
     pub highest_key_usage: KeyUsage,
-    /// The full pages of synthetic records, until the first snapshot creates and stores them.
-    synthetic_page_count: usize,
+    synthetic_pages: SyntheticPages,
     pub stored: Arc<StoredPages>,
     /// The records after `stored`.
     log: RecordLog,
@@ -92,7 +93,7 @@ impl ReferenceTable {
     fn new(id: TableId) -> Self {
         Self {
             highest_key_usage: KeyUsage::default(),
-            synthetic_page_count: 0,
+            synthetic_pages: SyntheticPages::default(),
             stored: Arc::default(),
             log: RecordLog::new(id),
             index: HashIndex::default(),
@@ -104,11 +105,12 @@ impl ReferenceTable {
         self.log.id
     }
 
-    /// Adds `count` records to an empty table.
-    pub fn add_synthetic_records(&mut self, count: u32) {
-        self.synthetic_page_count = count as usize / REFERENCE_PAGE_LENGTH;
-        for number in self.synthetic_page_count * REFERENCE_PAGE_LENGTH..count as usize {
-            self.push_record(synthetic::create_record(self.log.id, number));
+    /// Adds `count` records to an empty table. `is_listed` tells whether its pages go to the page store.
+    pub fn add_synthetic_records(&mut self, count: u32, is_listed: bool) {
+        let page_count = count as usize / REFERENCE_PAGE_LENGTH;
+        self.synthetic_pages = SyntheticPages { count: page_count, is_listed };
+        for number in page_count * REFERENCE_PAGE_LENGTH..count as usize {
+            self.push_record(synthetic::create_record(self.log.id, number).into(), is_listed);
         }
     }
 
@@ -121,29 +123,26 @@ impl ReferenceTable {
         self.hash_key(key).inspect(|(index, hash)| index.prefetch_hash(*hash));
     }
 
+    /// Finds the records in memory. [`StoredPages::extend_lookup`] adds the others.
     #[inline]
-    pub(super) fn look_up_key(
-        &self,
-        key: ReferenceKey,
-        may_be_stored: bool,
-        horizon: Micros,
-    ) -> TableLookup {
-        let mut lookup = TableLookup { key, horizon, record: None, candidates: Vec::new() };
+    pub(super) fn look_up_key(&self, key: ReferenceKey, horizon: Micros) -> TableLookup {
+        let mut lookup = TableLookup::new(key, horizon);
         if let Some((index, hash)) = self.hash_key(key) {
-            let rows = index.iterate_rows(hash);
-            lookup.record = lookup.select_latest(rows.map(|row| self.log.get_record(row as usize)));
-        }
-        if may_be_stored && lookup.record.is_none() && self.stored.count_extents() > 0 {
-            lookup.candidates = self.stored.list_candidates(&key, horizon);
+            for record in index.iterate_rows(hash).map(|row| self.log.get_record(row as usize)) {
+                if record.key == key && record.last_time >= horizon {
+                    lookup.records.push(record);
+                }
+            }
         }
         lookup
     }
 
     /// The held records are the latest, as they expire in order. The count includes the expired
-    /// records of the first held extent, which are fewer than [`EXTENT_LENGTH`].
+    /// records of the first held extent or stored page.
     pub(super) fn estimate_held_count(&self, horizon: Micros) -> usize {
         let first_extent = self.stored.find_first_held_extent(horizon);
-        self.synthetic_page_count * REFERENCE_PAGE_LENGTH
+        let listed_count = self.stored.listed.list.find_held_pages(horizon).count();
+        (self.synthetic_pages.count + listed_count) * REFERENCE_PAGE_LENGTH
             + first_extent.map_or(0, |(_, record_count)| record_count)
             + (self.log.count_records() - self.log.count_expired_records(horizon))
     }
@@ -155,23 +154,25 @@ impl ReferenceTable {
         extents: &ReferenceExtents,
         is_below_limit: impl Fn(usize) -> bool,
     ) -> Result<bool, ReferenceReads> {
-        let total_count = self.synthetic_page_count * REFERENCE_PAGE_LENGTH
+        let total_count = self.synthetic_pages.count * REFERENCE_PAGE_LENGTH
             + self.stored.count_extents() * EXTENT_LENGTH
+            + self.stored.listed.count_records()
             + self.log.count_records();
         if is_below_limit(total_count) {
             return Ok(true);
         }
         let mut held_count = self.estimate_held_count(horizon);
-        if !is_below_limit(held_count)
-            && let Some((address, _)) = self.stored.find_first_held_extent(horizon)
-            && is_below_limit(held_count - EXTENT_LENGTH)
+        let is_near_limit =
+            |margin| !is_below_limit(held_count) && is_below_limit(held_count - margin);
+        if let Some((address, _)) = self.stored.find_first_held_extent(horizon) {
+            if is_near_limit(EXTENT_LENGTH) {
+                held_count -= extents.count_expired_in_extent(address, horizon)?;
+            }
+        } else if let Some(number) = self.stored.listed.list.find_held_pages(horizon).next()
+            && is_near_limit(REFERENCE_PAGE_LENGTH)
         {
-            let addresses = [address];
-            extents.require_extents(addresses.iter())?;
-            held_count -= extents
-                .iterate_records(&addresses)
-                .take_while(|record| record.last_time < horizon)
-                .count();
+            let id = PageId { table: self.log.id.get_number(), number };
+            held_count -= extents.count_expired_in_page(id, horizon)?;
         }
         Ok(is_below_limit(held_count))
     }
@@ -198,16 +199,10 @@ impl ReferenceTable {
         horizon: Micros,
         extents: &ReferenceExtents,
     ) -> Result<usize, ReferenceReads> {
-        let mut candidates = self.stored.list_candidates(&key, horizon);
-        // The filter names an extent once for each matching record.
-        candidates.sort_unstable();
-        candidates.dedup();
-        extents.require_extents(candidates.iter())?;
-        let rows =
-            self.hash_key(key).into_iter().flat_map(|(index, hash)| index.iterate_rows(hash));
-        let records = rows.map(|row| self.log.get_record(row as usize));
-        let records = records.chain(extents.iterate_records(&candidates));
-        Ok(records.filter(|record| record.key == key && record.last_time >= horizon).count())
+        let mut lookup = self.look_up_key(key, horizon);
+        self.stored.extend_lookup(&mut lookup);
+        extents.require_lookups([&lookup].into_iter())?;
+        Ok(lookup.iterate_records(extents).count())
     }
 
     pub(super) fn record_key_usage(&mut self, usage: KeyUsage, horizon: Micros) {
@@ -218,16 +213,16 @@ impl ReferenceTable {
 
     pub(super) fn get_last_time(&self) -> Micros {
         match self.log.count_records() {
-            0 if self.synthetic_page_count > 0 => Micros::MAX,
-            0 => self.stored.get_last_time().unwrap_or(0),
+            0 if self.synthetic_pages.count > 0 => Micros::MAX,
+            0 => self.stored.listed.get_last_time().or(self.stored.get_last_time()).unwrap_or(0),
             record_count => self.log.get_record(record_count - 1).last_time,
         }
     }
 
-    /// `record.last_time` is at least [`Self::get_last_time`].
-    pub(super) fn push_record(&mut self, record: ReferenceRecord) {
+    /// `record.last_time` is at least [`Self::get_last_time`]. `is_listed` tells whether full pages go to the page store.
+    pub(super) fn push_record(&mut self, record: DetailedRecord, is_listed: bool) {
         self.index.insert_row(self.hasher.hash_one(record.key), self.log.count_records() as u32);
-        self.log.push_record(record);
+        self.log.push_record(record, is_listed);
     }
 
     /// Reverts the latest insertion that is not yet reverted.

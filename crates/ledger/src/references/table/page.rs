@@ -1,4 +1,4 @@
-//! The layout of a table's snapshot chunks.
+//! The layout of a table's snapshot chunks before rules version 7.
 //!
 //! ```text
 //! full page = header | extent summaries | CRC-32 of all that | records
@@ -14,21 +14,19 @@ use std::sync::OnceLock;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use wulan_types::{
-    BankId, Chunk, DecodeError, Digest, Lifetime, Micros, decode, encode, encode_into,
+    BankId, Chunk, DecodeError, Digest, Lifetime, Micros, TableNumber, decode, encode, encode_into,
 };
 
 use crate::references::record::{RECORD_BYTES, ReferenceKey, ReferenceRecord};
+use crate::references::record_page::{
+    EXTENT_LENGTH, KeyPrefix, PAGE_EXTENTS, REFERENCE_PAGE_LENGTH,
+};
 
 /// The first byte of a page. No item starts with it.
 pub(crate) const REFERENCE_PAGE_TAG: u8 = u8::MAX;
-/// The records of a full page. A longer page makes manifests shorter, but keeps more records in memory.
-pub const REFERENCE_PAGE_LENGTH: usize = 16 * 1024;
 /// The records after the last full page are cut into tail pages, of which a snapshot rewrites one.
-const TAIL_PAGE_LENGTH: usize = REFERENCE_PAGE_LENGTH / 4;
-/// The records of one extent, which is the unit of a read and is shorter than 4 KiB.
-pub(super) const EXTENT_LENGTH: usize = 64;
+pub(super) const TAIL_PAGE_LENGTH: usize = REFERENCE_PAGE_LENGTH / 4;
 pub(super) const EXTENT_BYTES: usize = EXTENT_LENGTH * RECORD_BYTES;
-pub(super) const PAGE_EXTENTS: usize = REFERENCE_PAGE_LENGTH / EXTENT_LENGTH;
 /// The tag and the [`TableId`].
 const HEADER_BYTES: usize = 4;
 const SUMMARY_BYTES: usize = 4 + 8 + EXTENT_LENGTH * size_of::<KeyPrefix>();
@@ -47,9 +45,6 @@ pub fn find_index_length(chunk: &[u8]) -> Option<usize> {
     (chunk.len() == REFERENCE_PAGE_BYTES && chunk[0] == REFERENCE_PAGE_TAG).then_some(INDEX_BYTES)
 }
 
-/// The first bytes of a key.
-pub(super) type KeyPrefix = [u8; 6];
-
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct TableId {
     pub bank: BankId,
@@ -59,6 +54,10 @@ pub(crate) struct TableId {
 impl TableId {
     pub fn get_index(self) -> usize {
         usize::from(self.bank) * Lifetime::ALL.len() + self.lifetime as usize
+    }
+
+    pub fn get_number(self) -> TableNumber {
+        self.get_index() as TableNumber
     }
 }
 

@@ -1,4 +1,5 @@
-//! What memory keeps of one table's pages that are only on disk, as chunks of a snapshot.
+//! What memory keeps of one table's pages that are only on disk. Those from before rules version 7
+//! are chunks of a snapshot, and precede those in the page store.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -6,10 +7,12 @@ use std::sync::Arc;
 use wulan_types::{Digest, Micros};
 
 use super::filter::{ExtentNumber, Filter};
+use super::listed::ListedPages;
 use super::log::find_partition_point;
-use super::page::{EXTENT_LENGTH, PAGE_EXTENTS, PageIndex};
-use super::reads::ExtentAddress;
+use super::page::PageIndex;
+use super::reads::{ExtentAddress, TableLookup};
 use crate::references::record::ReferenceKey;
+use crate::references::record_page::{EXTENT_LENGTH, PAGE_EXTENTS};
 
 struct PageSummary {
     digest: Digest,
@@ -18,15 +21,21 @@ struct PageSummary {
     last_times: [Micros; PAGE_EXTENTS],
 }
 
-/// Consecutive full pages. A clone shares their summaries and the filter.
+/// Consecutive full pages. A clone shares their summaries and the filter. The methods concern the chunks.
 #[derive(Clone, Default)]
 pub(crate) struct StoredPages {
     first_extent: ExtentNumber,
     pages: VecDeque<Arc<PageSummary>>,
     filter: Filter,
+    pub listed: ListedPages,
 }
 
 impl StoredPages {
+    /// Also concerns the page store.
+    pub fn is_empty(&self) -> bool {
+        self.pages.is_empty() && self.listed.get_index().is_none()
+    }
+
     pub fn count_extents(&self) -> usize {
         self.pages.len() * PAGE_EXTENTS
     }
@@ -60,12 +69,34 @@ impl StoredPages {
     }
 
     /// Omits the expired extents, which the latest snapshot may lack.
-    pub fn list_candidates(&self, key: &ReferenceKey, horizon: Micros) -> Vec<ExtentAddress> {
+    fn list_candidates(&self, key: &ReferenceKey, horizon: Micros) -> Vec<ExtentAddress> {
         (self.filter.find_extents(key))
             .filter_map(|extent| Some(extent.checked_sub(self.first_extent)? as usize))
             .filter(|&index| self.get_extent_time(index) >= horizon)
             .map(|index| self.get_address(index))
             .collect()
+    }
+
+    /// Adds the reads that `lookup` needs, also in the page store.
+    pub fn extend_lookup(&self, lookup: &mut TableLookup) {
+        lookup.candidates = self.list_candidates(&lookup.key, lookup.horizon);
+        // The filter names an extent once for each matching record.
+        lookup.candidates.sort_unstable();
+        lookup.candidates.dedup();
+        lookup.key_read = self.listed.plan_read(lookup.key, lookup.horizon);
+    }
+
+    /// Returns for each of `keys` whether any page may have it, also an expired one or one in the page store.
+    pub fn test_keys(&self, keys: &[ReferenceKey]) -> Vec<bool> {
+        let view = self.listed.get_index().map(|index| index.get_view());
+        let numbers = self.listed.get_numbers();
+        self.filter.prefetch_buckets(keys);
+        view.iter().for_each(|view| keys.iter().for_each(|key| view.prefetch_key(key)));
+        let may_contain = |key| {
+            view.as_ref().is_some_and(|view| view.may_contain(key, &numbers))
+                || !self.list_candidates(key, 0).is_empty()
+        };
+        keys.iter().map(may_contain).collect()
     }
 
     pub fn iterate_digests(&self) -> impl Iterator<Item = Digest> {
@@ -80,11 +111,6 @@ impl StoredPages {
             self.filter.add_extent(extent.prefixes.iter());
         }
         self.pages.push_back(Arc::new(PageSummary { digest: page.digest, checksums, last_times }));
-    }
-
-    /// Loads the part of the filter that lookups of `keys` read into the CPU's cache.
-    pub fn prefetch_keys(&self, keys: &[ReferenceKey]) {
-        self.filter.prefetch_buckets(keys);
     }
 
     pub fn flush_pages(&mut self) {
@@ -108,7 +134,10 @@ impl StoredReferences {
         let digests: BTreeSet<_> = chunk_digests.iter().collect();
         for stored in &mut self.0 {
             let last_absent = stored.pages.iter().rposition(|page| !digests.contains(&page.digest));
-            Arc::make_mut(stored).remove_first_pages(last_absent.map_or(0, |index| index + 1));
+            let stored = Arc::make_mut(stored);
+            stored.remove_first_pages(last_absent.map_or(0, |index| index + 1));
+            // The snapshot has its own list, and may continue the index.
+            stored.listed.list = Default::default();
         }
         self.0.iter().flat_map(|stored| stored.iterate_digests()).collect()
     }

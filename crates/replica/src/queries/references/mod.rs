@@ -117,7 +117,7 @@ impl StatusQuery {
                 lookup.find_status(&ReferenceExtents::default()).err().unwrap_or_default(),
             );
         }
-        let extents = reads.load_extents(|ranges| store.read_chunk_ranges(ranges))?;
+        let extents = reads.load_extents(store)?;
         self.lookups.iter().map(|lookup| lookup.find_status(&extents).ok()).collect()
     }
 
