@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from .coding import encode_root
-from .encoding import DecodeError, Signer, decode_value, derive_lab_signer
+from .coding import NODE_BYTES, commit_shards, encode_root, encode_shards
+from .encoding import DecodeError, Signer, compute_hash, decode_value, derive_lab_signer
 from .genesis import Genesis
 from .invalid_remittances import CONTENT_MASK, find_record_error, read_invalid_remittance
 from .messages import ReplyDecoder, encode_lookup, sign_query
@@ -47,6 +47,35 @@ def test_coded_request_matches_vector(shard_count: int) -> None:
     )
     assert root[1:] + request.digest == get_vector(f"coded_{shard_count}")
     assert decode_value(request.encoding, read_request) == request
+
+
+def test_bundle_and_extracted_payment_match_vectors() -> None:
+    first = decode_value(get_vector("request"), read_request)
+    signer, seed, remittance = (
+        Signer(get_vector("terminal_seed")),
+        bytes([7] * 16),
+        bytes(range(120)),
+    )
+    root = encode_root(encode_request_id(first.id._replace(nonce=1)), remittance, 4)
+    second = sign_request(
+        GENESIS.cluster_id, signer, first.id.created_at, first.operation, remittance, 1, root
+    )
+    salts = [compute_hash("item-salt", seed + bytes([index]))[:NODE_BYTES] for index in (0, 1)]
+    leaves = [
+        compute_hash("item", salt + payment.digest)
+        for salt, payment in zip(salts, [first, second], strict=True)
+    ]
+    payments_root = compute_hash("node", b"".join(leaves))
+    shard_salt = compute_hash("bundle-salt", seed + payments_root)[:NODE_BYTES]
+    bundle_root = commit_shards(shard_salt, encode_shards(remittance, 4))
+    digest = compute_hash("bundle", payments_root + b"\x01" + bundle_root)
+    assert digest == get_vector("bundle_digest")
+    bodies, signature = [first.encoding[:-64], second.encoding[:-64]], signer.sign_digest(digest)
+    payments = b"".join(len(body).to_bytes(4, "little") + body for body in bodies)
+    bundle = b"\x04" + seed + bundle_root + (2).to_bytes(4, "little") + payments + signature
+    assert bundle == get_vector("bundle")
+    path = salts[0] + b"\x00\x01" + bundle_root + (1).to_bytes(4, "little") + leaves[1]
+    assert b"\x05" + path + bodies[0] + signature == get_vector("extracted")
 
 
 def test_receipt_vector_verifies() -> None:

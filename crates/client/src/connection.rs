@@ -109,7 +109,7 @@ impl Connection {
         // If the connection has just closed, the submission's timer sends the message again.
         let Some(task) = self.task.upgrade() else { return };
         if let Command::Send { message, hedge_age, sender } = &command {
-            task.add_route(message, sender.clone());
+            task.add_route(message, sender);
             if task.try_send_datagram(message, *hedge_age) {
                 return;
             }
@@ -244,9 +244,11 @@ impl Task {
         Ok(Box::new(stream))
     }
 
-    fn add_route(&self, message: &ClientMessage, sender: Weak<Shared>) {
-        let digest = message.compute_digest(self.cluster.get_id());
-        self.routes.lock().add_route(self.cluster.get_time(), digest, sender);
+    fn add_route(&self, message: &ClientMessage, sender: &Weak<Shared>) {
+        let (mut routes, now) = (self.routes.lock(), self.cluster.get_time());
+        for digest in message.list_reply_digests(self.cluster.get_id()) {
+            routes.add_route(now, digest, sender.clone());
+        }
     }
 
     fn list_senders(&self) -> Vec<Arc<Shared>> {
@@ -270,7 +272,11 @@ impl Task {
             match command {
                 Command::Send { message, hedge_age, .. } => {
                     append_frame(&mut buffer, &message, hedge_age.filter(|_| accepts_hedges));
-                    self.unanswered_count.fetch_add(1, Relaxed);
+                    let reply_count = match &message {
+                        ClientMessage::Request(request) => request.list_payments().len(),
+                        ClientMessage::Query(_) => 1,
+                    };
+                    self.unanswered_count.fetch_add(reply_count, Relaxed);
                     self.reply_deadline.lock().get_or_insert_with(|| Instant::now() + IO_TIMEOUT);
                 }
                 Command::ReportStatus(caller) => drop(caller.send(Ok(()))),

@@ -6,6 +6,7 @@
 mod agents;
 mod agreement;
 mod backoff;
+mod bundling;
 mod change_file;
 mod client;
 mod clock;
@@ -54,7 +55,9 @@ pub use references::ReferenceLookup;
 pub use settlement::{SETTLEMENT_WINDOW, Settlement};
 pub use statements::ExportProgress;
 pub use terminal::signing::tag_idempotent_nonce;
-pub use terminal::{Completion, ConnectionFailure, Output, Terminal, Ticket};
+pub use terminal::{
+    BundlePolicy, Completion, ConnectionFailure, Output, RequestGroup, Terminal, Ticket,
+};
 use wulan_types::{
     Absence, DecodeError, EntryPosition, GenesisError, Height, Receipt, Refusal, ReplicaId, Signed,
 };

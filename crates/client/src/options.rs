@@ -21,6 +21,9 @@ pub struct ClientOptions {
     /// Whether the home replica may be another bank's, because the key's bank is unknown. A page
     /// is then read from the replica of its own bank first.
     pub is_home_arbitrary: bool,
+    /// Sends each request with its own signature, however many wait. The lab's terminals need that
+    /// to stand for separate machines. See `journal/bundles.md`.
+    pub disables_bundles: bool,
     /// The secret keys of the terminal's bank.
     pub remittance_keys: Arc<crate::RemittanceKeys>,
     /// An observer that is asked first for feeds and receipts. Only its answers with a proof count,

@@ -29,6 +29,7 @@ pub(crate) struct State {
     pub(crate) lookup_count: u64,
     pub(crate) feed_source: crate::pages::FeedSource,
     pub(crate) watch_queue: crate::reservations::WatchQueue,
+    pub(crate) bundling: crate::bundling::BundlingState,
     pub(crate) waiters: BTreeMap<Ticket, oneshot::Sender<Completion>>,
 }
 
@@ -53,7 +54,8 @@ impl Shared {
         update: impl FnOnce(&mut State, Micros) -> T,
     ) -> T {
         let state = &mut *self.state.lock();
-        let result = update(state, self.cluster.get_time());
+        let now = self.cluster.get_time();
+        let result = update(state, now);
         for output in state.terminal.drain_outputs() {
             match output {
                 Output::Send { replica, message, hedge_age } => {
@@ -67,6 +69,7 @@ impl Shared {
                 }
             }
         }
+        self.schedule_groups(state, now);
         result
     }
 

@@ -1,5 +1,6 @@
 //! One terminal's ids, retries and reply matching, without I/O.
 
+mod bundler;
 mod interface;
 mod key_changes;
 mod redirect;
@@ -17,6 +18,8 @@ use wulan_types::{
     Request, Signable,
 };
 
+use self::bundler::Bundler;
+pub use self::bundler::{BundlePolicy, RequestGroup};
 pub use self::interface::{Completion, ConnectionFailure, Output, Ticket};
 use self::key_changes::KeyTracker;
 use self::router::Router;
@@ -30,7 +33,9 @@ use crate::Cluster;
 pub struct Terminal {
     cluster: Arc<Cluster>,
     signer: Arc<dyn ClientSigner>,
+    public_key: wulan_types::PublicKey,
     router: Router,
+    bundler: Bundler,
     submissions: BTreeMap<Ticket, Box<Submission>>,
     window: RequestWindow,
     /// The certificate of the last full receipt on each connection.
@@ -56,7 +61,9 @@ impl Terminal {
                 home_replica,
             ),
             cluster,
+            public_key: signer.get_verifying_key(),
             signer,
+            bundler: Bundler::default(),
             submissions: BTreeMap::new(),
             window: RequestWindow::default(),
             certificates: BTreeMap::new(),
@@ -154,6 +161,7 @@ impl Terminal {
             routing,
             message,
             attempts: Vec::with_capacity(1),
+            declining_replicas: Default::default(),
             deferrable_until: now + MAX_BACKPRESSURE_DELAY.min(timeout / 2),
             submitted_at: now,
             retry_at: self.window.get_poll_time(now),
@@ -231,6 +239,7 @@ impl Terminal {
 
     /// Removes and returns the outputs, in order.
     pub fn drain_outputs(&mut self) -> impl Iterator<Item = Output> {
+        self.hold_requests();
         self.router.outputs.drain(..)
     }
 

@@ -40,6 +40,8 @@ use Behaviour::*;
 /// The requests that [`AnswerDatagrams`] has received in datagrams.
 static DATAGRAM_REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
 
+static BUNDLE_COUNT: AtomicUsize = AtomicUsize::new(0);
+
 static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 async fn serve_datagrams(
@@ -116,17 +118,26 @@ async fn serve_terminals(
                     continue;
                 }
             };
-            let reply = match behaviour {
-                Ignore | IgnoreFirstConnection => continue,
-                Expire(_) => {
-                    let outcome = Outcome::Rejected(Rejection::Expired);
-                    encode(&ServerMessage::Receipt(certify_outcome(&keys, &request, outcome)))
-                }
-                Close => break,
-                SendGarbage => vec![255; 9],
-                _ => encode(&ServerMessage::Receipt(create_receipt(&keys, &request))),
-            };
-            stream.write_all(&encode(&reply)).await.unwrap();
+            if behaviour == Close {
+                break;
+            }
+            BUNDLE_COUNT.fetch_add(usize::from(request.is_bundle()), Relaxed);
+            let mut checks = Vec::new();
+            assert!(request.add_checks(&keys.committee.cluster_id, &mut checks));
+            assert!(Ed25519.verify_all(&checks));
+            for payment in request.list_payments() {
+                let reply = match behaviour {
+                    Ignore | IgnoreFirstConnection => continue,
+                    Expire(_) => {
+                        let outcome = Outcome::Rejected(Rejection::Expired);
+                        encode(&ServerMessage::Receipt(certify_outcome(&keys, payment, outcome)))
+                    }
+                    SendGarbage => vec![255; 9],
+                    _ => encode(&ServerMessage::Receipt(create_receipt(&keys, payment))),
+                };
+                // The client closes the connection at the first garbage.
+                _ = stream.write_all(&encode(&reply)).await;
+            }
         }
         if behaviour == IgnoreFirstConnection {
             behaviour = Answer;
@@ -163,7 +174,11 @@ fn start_cluster(behaviours: [Behaviour; 4]) -> (TestCluster, Vec<TcpSocket>) {
         members.push(Member { client_address, ..create_member(&Ed25519, id, 1, 1, 1) });
         sockets.push((socket, datagram_socket));
     }
-    let genesis = Genesis { name: "test".into(), parameters: Parameters::default(), members };
+    let genesis = Genesis {
+        name: "test".into(),
+        parameters: Parameters::create_with_latest_rules(Policy::Learned),
+        members,
+    };
     let keys = TestCluster::from_genesis(genesis, Arc::new(Ed25519));
     let mut closed_sockets = Vec::new();
     for ((id, (socket, datagram_socket)), behaviour) in (0..).zip(sockets).zip(behaviours) {
@@ -195,6 +210,18 @@ async fn concurrent_requests_survive_every_kind_of_faulty_home() {
     for home in [Answer, Ignore, RefuseConnections, UseWrongKey, SendGarbage, Close] {
         let (client, _sockets) = start_servers([home, Answer, Answer, Answer], Default::default());
         (0..200).map(|_| save_request(client.clone())).collect::<JoinSet<_>>().join_all().await;
+    }
+    assert!(BUNDLE_COUNT.load(Relaxed) > 0);
+}
+
+#[tokio::test]
+async fn prepared_requests_are_signed_alone_or_in_bundles_when_they_are_sent() {
+    let (client, _sockets) = start_servers([Answer; 4], Default::default());
+    for request_count in [1, 200] {
+        let requests = (0..request_count).map(|_| client.prepare_request(None, READ, &[7; 900]));
+        let submissions = requests.map(|request| client.submit_request(request.unwrap()));
+        let resolutions = futures_util::future::join_all(submissions).await;
+        assert!(resolutions.iter().all(|resolution| matches!(resolution, Resolution::Saved(_))));
     }
 }
 

@@ -171,7 +171,7 @@ impl Tracer {
     }
 
     fn record_requests(&self, milestone: Milestone, requests: &[Request], time: Micros) {
-        for request in requests {
+        for request in requests.iter().flat_map(Request::list_payments) {
             self.record_request(milestone, &request.digest, || time);
         }
     }
@@ -195,7 +195,7 @@ impl Tracer {
     pub fn observe_event(&self, time: Micros, event: &Event) {
         match event {
             Event::Request { request, .. } => {
-                self.record_request(Milestone::Admitted, &request.digest, || time)
+                self.record_requests(Milestone::Admitted, std::slice::from_ref(request), time)
             }
             Event::ForwardVerified { requests, .. } => {
                 self.record_requests(Milestone::Forwarded, requests, time)

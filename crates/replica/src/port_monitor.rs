@@ -96,13 +96,15 @@ impl PortMonitor {
             *next_notice_at = now.max(*next_notice_at);
         }
         // Unlike a declined hedge, `Busy` throttles the terminal.
-        if hedge_age.is_some_and(is_slower_than) && !self.admission.refuses_message(message) {
-            notices.push(Notice::HedgeDeclined);
-        } else {
+        let mut declined = request.list_payments();
+        if !hedge_age.is_some_and(is_slower_than) || self.admission.refuses_message(message) {
+            declined = &[];
             self.record_request(now, &request.digest);
         }
-        let digest = request.digest;
-        notices.into_iter().map(|notice| ServerMessage::Notice { digest, notice }).collect()
+        let declines = declined.iter().map(|payment| (payment.digest, Notice::HedgeDeclined));
+        (notices.into_iter().map(|notice| (request.digest, notice)).chain(declines))
+            .map(|(digest, notice)| ServerMessage::Notice { digest, notice })
+            .collect()
     }
 
     /// Returns false if `packet_count` more packets exceed the port's rate.

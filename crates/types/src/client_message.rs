@@ -36,7 +36,19 @@ impl ClientMessage {
         }
     }
 
-    /// Returns the digest by which replies name this message.
+    /// Lists the digests by which final replies name this message: a bundle gets one for each payment.
+    pub fn list_reply_digests(
+        &self,
+        cluster_id: &Digest,
+    ) -> impl Iterator<Item = Digest> + use<'_> {
+        let (payments, query_digest) = match self {
+            Self::Request(request) => (request.list_payments(), None),
+            Self::Query(_) => (&[][..], Some(self.compute_digest(cluster_id))),
+        };
+        payments.iter().map(|payment| payment.digest).chain(query_digest)
+    }
+
+    /// Returns the digest by which replies name this message, or the first payment of a bundle.
     pub fn compute_digest(&self, cluster_id: &Digest) -> Digest {
         match self {
             Self::Request(request) => request.digest,
@@ -115,6 +127,8 @@ pub enum Notice {
     /// These peers are nearer to the replica than the others, so they make better standbys. It needs
     /// [`DETACHABLE_CLIENT_PROTOCOL`].
     NearPeers(crate::ReplicaSet),
+    /// The replica has dropped the bundle of this payment, and will judge the payment alone.
+    BundleDeclined,
 }
 
 impl ServerMessage {

@@ -115,6 +115,10 @@ impl Task {
         message: &ClientMessage,
         hedge_age: Option<Micros>,
     ) -> bool {
+        // A session tracks one reply for each datagram.
+        if matches!(message, ClientMessage::Request(request) if request.is_bundle()) {
+            return false;
+        }
         self.update_endpoint(|endpoint, now| endpoint.try_send_message(now, message, hedge_age))
             .unwrap_or(false)
     }

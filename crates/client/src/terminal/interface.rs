@@ -29,7 +29,7 @@ pub enum Completion {
         absent_replicas: ReplicaSet,
     },
     Timeout,
-    /// The query was not sent.
+    /// The query was not sent, or a copy of a request without a signature.
     SignerFailure(wulan_types::SignerError),
 }
 

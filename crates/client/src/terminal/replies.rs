@@ -11,7 +11,7 @@ use super::Terminal;
 use super::interface::{Completion, ConnectionFailure, Ticket};
 use super::submission::AttemptState;
 
-fn create_ticket_range(digest: Digest) -> RangeInclusive<Ticket> {
+pub(super) fn create_ticket_range(digest: Digest) -> RangeInclusive<Ticket> {
     Ticket { digest, number: 0 }..=Ticket { digest, number: u64::MAX }
 }
 
@@ -75,6 +75,10 @@ impl Terminal {
                 }
                 true
             }
+            ServerMessage::Notice { digest, notice: Notice::BundleDeclined } => {
+                self.handle_declined_bundle(replica, digest);
+                true
+            }
             ServerMessage::Notice { notice: Notice::Redirect, .. } => {
                 self.router.record_redirect(now, &self.cluster.lock_selector(), replica);
                 true
@@ -102,7 +106,7 @@ impl Terminal {
     }
 
     /// Lists the submissions of `digest` that were sent to `replica`.
-    fn list_tickets(&self, digest: Digest, replica: ReplicaId) -> Vec<Ticket> {
+    pub(super) fn list_tickets(&self, digest: Digest, replica: ReplicaId) -> Vec<Ticket> {
         self.submissions
             .range(create_ticket_range(digest))
             .filter(|(_, submission)| submission.find_attempt(replica).is_some())

@@ -30,7 +30,7 @@ impl Terminal {
         } else {
             nonce
         };
-        let id = RequestId { terminal: self.signer.get_verifying_key(), created_at, nonce };
+        let id = RequestId { terminal: self.public_key, created_at, nonce };
         self.key_tracker.record_creation(&id, &self.cluster);
         id
     }

@@ -36,6 +36,8 @@ pub(super) struct Submission {
     pub(super) routing: Routing,
     pub(super) message: ClientMessage,
     pub(super) attempts: Vec<Attempt>,
+    /// The replicas that have declined its bundle, and so were sent it alone.
+    pub(super) declining_replicas: ReplicaSet,
     /// Until this time, a short overload defers the request instead of refusing it.
     pub(super) deferrable_until: Micros,
     /// The time of the first of `attempts`.

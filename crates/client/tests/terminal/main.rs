@@ -1,6 +1,7 @@
 //! Terminals on virtual time against scripted replicas.
 #![allow(clippy::unwrap_used)]
 
+mod bundles;
 mod harness;
 mod independent;
 #[path = "../support/mod.rs"]

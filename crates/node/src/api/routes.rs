@@ -100,7 +100,8 @@ async fn get_cluster(State(api): State<Api>) -> Json<Value> {
 async fn submit_request(State(api): State<Api>, http: HttpRequest) -> Result<Response, HttpError> {
     let (call, body) = Call::read_input(api.sessions, &api.request_budget, http).await?;
     let body: RequestBody = parse_body(body)?;
-    let message = ClientMessage::Request(decode_field("request", &body.request, Request::decode)?);
+    let message =
+        ClientMessage::Request(decode_field("request", &body.request, decode_single_request)?);
     let results = call.exchange_messages(vec![message]).await?;
     Ok(call.send_results(&results.first()))
 }
@@ -151,7 +152,7 @@ fn decode_batch(body: Vec<u8>) -> Result<Vec<ClientMessage>, HttpError> {
         let name = format!("requests[{index}]");
         let text: String = serde_json::from_str(element.get())
             .map_err(|_| HttpError::from_input(format!("{name}: expected a string")))?;
-        let request = decode_field(&name, &text, Request::decode)?;
+        let request = decode_field(&name, &text, decode_single_request)?;
         let signature = request.get_signature();
         if *signatures.entry(request.digest).or_insert(signature) != signature {
             return Err(HttpError::from_input(format!(
@@ -161,6 +162,13 @@ fn decode_batch(body: Vec<u8>) -> Result<Vec<ClientMessage>, HttpError> {
         Ok(ClientMessage::Request(request))
     };
     requests.into_iter().enumerate().map(decode_element).collect()
+}
+
+/// A call has one result for each of its requests.
+fn decode_single_request(bytes: Bytes) -> Result<Request, DecodeError> {
+    Some(Request::decode(bytes)?).filter(|request| !request.is_bundle()).ok_or_else(|| {
+        DecodeError("a bundle needs the client port; send its payments as a batch".into())
+    })
 }
 
 fn decode_field<T>(

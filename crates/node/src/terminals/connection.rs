@@ -253,7 +253,10 @@ impl ClientPort {
             if let (ClientMessage::Request(request), Some(path)) =
                 (&message, session.datagram_path.get())
             {
-                path.remove_request(&request.digest);
+                request
+                    .list_payments()
+                    .iter()
+                    .for_each(|payment| path.remove_request(&payment.digest));
             }
             let packet_count = if message_count == 0 { PACKETS_PER_READ } else { 0 };
             self.sessions.receive_message(session, message, hedge_age, packet_count);

@@ -232,7 +232,7 @@ impl SessionRegistry {
         if !self.is_isolated() {
             self.activity.counters.terminal_messages.inc();
             if self.monitor.lock().get_admission().refuses_message(&message) {
-                session.send_refusal(message.compute_digest(&self.cluster_id), Refusal::Busy);
+                session.refuse_message(&message, &self.cluster_id, Refusal::Busy);
             } else {
                 self.verifier.submit_terminal_message(session, message);
             }
@@ -252,8 +252,7 @@ impl SessionRegistry {
             return;
         }
         if self.is_stopping() {
-            return session
-                .send_refusal(message.compute_digest(&self.cluster_id), Refusal::NotReady);
+            return session.refuse_message(&message, &self.cluster_id, Refusal::NotReady);
         }
         let now = self.clock.get_time();
         let mut notices = self.monitor.lock().inspect_message(

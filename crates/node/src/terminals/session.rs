@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use wulan_replica::{ConnectionId, PortMonitor, Reader};
-use wulan_types::{BankId, Digest, Micros, QueryAnswer, Refusal, ServerMessage};
+use wulan_types::{BankId, ClientMessage, Digest, Micros, QueryAnswer, Refusal, ServerMessage};
 
 use super::datagram_path::DatagramPath;
 use super::delivery::Delivery;
@@ -169,6 +169,11 @@ impl Session {
         self.push_delivery(Delivery::Message(ServerMessage::Refusal { digest, reason }));
     }
 
+    /// Refuses a query, a single request, or each payment of a bundle.
+    pub fn refuse_message(&self, message: &ClientMessage, cluster_id: &Digest, reason: Refusal) {
+        message.list_reply_digests(cluster_id).for_each(|digest| self.send_refusal(digest, reason));
+    }
+
     pub fn push_delivery(&self, delivery: Delivery) {
         if let Delivery::Message(ServerMessage::Refusal { reason, .. }) = &delivery {
             self.counters.count_refusal(*reason);
@@ -198,7 +203,9 @@ impl Session {
     /// but the core assigns no reader for it.
     pub(super) fn proves_enrolment(&self, delivery: &Delivery) -> bool {
         match delivery {
-            Delivery::Message(ServerMessage::Refusal { .. }) => false,
+            Delivery::Message(ServerMessage::Refusal { .. } | ServerMessage::Notice { .. }) => {
+                false
+            }
             Delivery::Message(ServerMessage::Answer {
                 answer: QueryAnswer::KeyChanges(_), ..
             }) => self.get_reader().is_some(),

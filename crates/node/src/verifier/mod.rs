@@ -99,10 +99,13 @@ impl Verifier {
     /// Queues a terminal's message, or refuses it as busy or malformed.
     pub fn submit_terminal_message(&self, session: &Arc<Session>, message: ClientMessage) {
         if let ClientMessage::Request(request) = &message
-            && (request.is_bundle()
-                || request.has_oversized_operation(self.committee.read().get_size()))
+            && request.has_oversized_operation(self.committee.read().get_size())
         {
-            return session.send_refusal(request.digest, Refusal::Malformed);
+            return session.refuse_message(
+                &message,
+                &self.get_committee().cluster_id,
+                Refusal::Malformed,
+            );
         }
         let pool = match (session.has_sent_invalid_signature(), session.is_authenticated()) {
             (true, _) => &self.suspect_pool,
@@ -120,8 +123,7 @@ impl Verifier {
         };
         if let Some(Work::Terminal { message, .. }) = pool.push_terminal_work(sender, work) {
             session.finish_verification(signature_count, true);
-            let digest = message.compute_digest(&self.committee.read().cluster_id);
-            session.send_refusal(digest, Refusal::Busy);
+            session.refuse_message(&message, &self.get_committee().cluster_id, Refusal::Busy);
         }
     }
 
@@ -136,7 +138,9 @@ impl Verifier {
 
     fn trace_work(&self, milestone: Milestone, work: &Work) {
         if let Work::Terminal { message: ClientMessage::Request(request), .. } = work {
-            self.activity.tracer.record_request(milestone, &request.digest, get_unix_time);
+            for payment in request.list_payments() {
+                self.activity.tracer.record_request(milestone, &payment.digest, get_unix_time);
+            }
         }
     }
 
@@ -179,7 +183,7 @@ impl Verifier {
 struct GroupResults {
     completions: Vec<Event>,
     terminal_events: Vec<Event>,
-    /// The session and the digest of each element of `terminal_events`.
+    /// The session and the digest of each reply that `terminal_events` are owed.
     senders: Vec<(Arc<Session>, Digest)>,
     terminal_bytes: usize,
 }
@@ -191,11 +195,17 @@ impl GroupResults {
         match work {
             Work::Member(work) => self.completions.push(work.into_event(is_valid)),
             Work::Terminal { session, message } => {
-                let digest = message.compute_digest(&committee.cluster_id);
                 session.finish_verification(signature_count, is_valid);
                 if !is_valid {
-                    return session.send_refusal(digest, Refusal::InvalidSignature);
+                    return session.refuse_message(
+                        &message,
+                        &committee.cluster_id,
+                        Refusal::InvalidSignature,
+                    );
                 }
+                let digest = message.compute_digest(&committee.cluster_id);
+                let digests = message.list_reply_digests(&committee.cluster_id);
+                self.senders.extend(digests.map(|digest| (session.clone(), digest)));
                 let connection = session.id;
                 self.terminal_events.push(match message {
                     ClientMessage::Request(request) => Event::Request { connection, request },
@@ -203,7 +213,6 @@ impl GroupResults {
                         Event::Query { connection, digest, query: signed.query }
                     }
                 });
-                self.senders.push((session, digest));
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use wulan_types::{
     BankId, Committee, Digest, Genesis, Height, KeyHistory, Keyring, Micros, NO_REPLICA, Refusal,
-    ServerMessage,
+    Request, ServerMessage,
 };
 
 use super::messages::{Conditions, ExecutorOutput, Output, Submission, count_request_bytes};
@@ -75,6 +75,14 @@ impl Context {
     pub fn require_submission_capacity(&self) -> Result<(), Refusal> {
         let byte_count = self.submitted_bytes - self.conditions.handled_submission_bytes;
         (byte_count < MAX_UNHANDLED_BYTES).then_some(()).ok_or(Refusal::Busy)
+    }
+
+    /// Asks the terminal to send each payment of `bundle` alone.
+    pub fn decline_bundle(&mut self, connection: ConnectionId, bundle: &Request) {
+        for payment in bundle.list_payments() {
+            let (digest, notice) = (payment.digest, wulan_types::Notice::BundleDeclined);
+            self.send_reply(connection, ServerMessage::Notice { digest, notice });
+        }
     }
 
     pub fn submit_request(&mut self, submission: Submission) {

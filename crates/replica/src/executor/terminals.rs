@@ -59,13 +59,19 @@ impl Executor {
     pub(super) fn handle_request(&mut self, connection: ConnectionId, request: Request) {
         self.confirm_clock_jump(&request.id.terminal, request.id.created_at);
         if self.context.is_observer() {
-            return self.context.send_refusal(connection, request.digest, Refusal::NotReady);
+            for payment in request.list_payments() {
+                self.context.send_refusal(connection, payment.digest, Refusal::NotReady);
+            }
+            return;
+        }
+        if request.is_bundle() && !self.blocks.state.get_rules().permits_bundles {
+            return self.context.decline_bundle(connection, &request);
         }
         if self.would_stop_member(&request) {
             return self.context.send_refusal(connection, request.digest, Refusal::Busy);
         }
         if self.context.conditions.codes_batches {
-            self.payloads.add_submitted_request(&request);
+            request.list_payments().iter().for_each(|own| self.payloads.add_submitted_request(own));
         }
         let inputs = create_inputs(&self.context, &self.blocks);
         self.terminal_service.handle_request(&mut self.context, &inputs, connection, request);
@@ -148,7 +154,9 @@ impl Executor {
         let (ledger, refused_banks) = (&self.blocks.ledger, &self.context.conditions.refused_banks);
         let is_refused = |bank| refused_banks.contains(&bank);
         let is_dropped = |request: &mut Request| {
-            !matches!(ledger.check_admission(request), Admission::New)
+            let is_new =
+                |payment: &Request| matches!(ledger.check_admission(payment), Admission::New);
+            !request.list_payments().iter().any(is_new)
                 || (!refused_banks.is_empty()
                     && ledger.get_owner(&request.id.terminal).is_some_and(is_refused))
         };

@@ -61,17 +61,19 @@ impl Orderer {
         let (now, mut refusals) = (self.context.now, Vec::new());
         for Submission { request, bank, is_administration, repeating_connection } in submissions {
             self.handled_submission_bytes += count_request_bytes(&request) as u64;
-            let digest = request.digest;
+            let digests = Vec::from_iter(request.list_payments().iter().map(|own| own.digest));
             let result = match is_administration {
                 true => self.mempool.submit_administration(now, bank, request),
                 false => self.mempool.submit_request(now, bank, request),
             };
-            match (result, repeating_connection) {
-                (Ok(()), _) => self.monitor.record_observation(now, Observation::Offered),
-                (Err(reason), Some(connection)) => {
-                    self.context.send_refusal(connection, digest, reason)
+            for digest in digests {
+                match (result, repeating_connection) {
+                    (Ok(()), _) => self.monitor.record_observation(now, Observation::Offered),
+                    (Err(reason), Some(connection)) => {
+                        self.context.send_refusal(connection, digest, reason)
+                    }
+                    (Err(reason), None) => refusals.push((digest, reason)),
                 }
-                (Err(reason), None) => refusals.push((digest, reason)),
             }
         }
         if !refusals.is_empty() {

@@ -149,6 +149,8 @@ impl Orderer {
 
         let block_count = self.count_uncertified_blocks();
         self.mempool.update_inputs(|inputs| inputs.uncertified_block_count = block_count);
+        let permits_bundles = self.state.get_rules().permits_bundles;
+        self.mempool.update_inputs(|inputs| inputs.permits_bundles = permits_bundles);
         self.mempool.advance_lanes(self.context.now, &self.state.get_lane_progress());
     }
 

@@ -56,8 +56,13 @@ impl SignerQuotas {
             .ok_or(Refusal::Busy)
     }
 
-    /// Charges `signer` if it has capacity.
-    pub fn charge_signer(&mut self, context: &Context, signer: Signer) -> Result<(), Refusal> {
+    /// Charges `signer` for `message_count` messages, if it has any capacity.
+    pub fn charge_signer(
+        &mut self,
+        context: &Context,
+        signer: Signer,
+        message_count: usize,
+    ) -> Result<(), Refusal> {
         let (now, config) = (context.now, &context.config);
         let terminal = self.terminals.entry(signer.terminal).or_default();
         let bank = (Some(signer.bank) != context.own_bank && !signer.is_administration)
@@ -68,9 +73,9 @@ impl SignerQuotas {
             return Err(Refusal::Busy);
         }
 
-        terminal.charge_cost(now, compute_cost(1, config.terminal_requests_per_s));
+        terminal.charge_cost(now, compute_cost(message_count, config.terminal_requests_per_s));
         if let Some(bank) = bank {
-            let cost = compute_cost(1, config.foreign_bank_requests_per_s);
+            let cost = compute_cost(message_count, config.foreign_bank_requests_per_s);
             bank.all_messages.charge_cost(now, cost);
             if signer.is_overdue {
                 bank.overdue_requests.charge_cost(now, cost);
@@ -92,13 +97,14 @@ impl ConnectionQuotas {
         &mut self,
         context: &Context,
         connection: ConnectionId,
+        message_count: usize,
     ) -> Result<(), Refusal> {
         let now = context.now;
         if self.pruning.try_pass(now, SECOND) {
             self.connections.retain(|_, limit| limit.is_busy(now));
         }
         let limit = self.connections.entry(connection).or_default();
-        let cost = compute_cost(1, context.config.terminal_requests_per_s);
+        let cost = compute_cost(message_count, context.config.terminal_requests_per_s);
         limit.admit_cost(now, cost).then_some(()).ok_or(Refusal::Busy)
     }
 }

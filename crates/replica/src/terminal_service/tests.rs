@@ -1,6 +1,7 @@
 //! The terminal service's rate limits and waiters, at replica 0.
 
 mod access;
+mod bundles;
 mod shares;
 mod speculation;
 
