@@ -53,6 +53,18 @@ impl Reference {
             })
     }
 
+    /// Returns the text without white space, if it has any. Execution depends on the result.
+    #[inline]
+    pub fn remove_spaces(&self) -> Option<Self> {
+        let text = self.as_str();
+        // Unlike the general check, this loop is vectorized.
+        let is_graphic = text.bytes().fold(true, |all, byte| all & byte.is_ascii_graphic());
+        if is_graphic || !text.contains(char::is_whitespace) {
+            return None;
+        }
+        String::from_iter(text.split_whitespace()).try_into().ok()
+    }
+
     /// Parses the text of a lookup. Unlike [`FromStr`], it accepts all that the ledger accepts.
     pub fn parse_for_lookup(text: &str) -> Result<Self, DecodeError> {
         // Decomposed text may exceed the length limit that its composed form meets.
@@ -224,6 +236,11 @@ impl ReferencedTransfer {
     ) -> Self {
         let remittance_digest = hash_remittance(remittance);
         Self { from, to, amount, reference, remittance_digest, terms: PaymentTerms::default() }
+    }
+
+    /// Returns this transfer without the white space in its reference, if that has any.
+    pub fn remove_spaces(&self) -> Option<Self> {
+        Some(Self { reference: self.reference.remove_spaces()?, ..*self })
     }
 }
 

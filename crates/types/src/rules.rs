@@ -67,6 +67,9 @@ pub struct Rules {
     pub announces_archived_heights: bool,
     /// No instant record is dropped early. It counts towards its table's capacity while it is retained.
     pub keeps_all_records: bool,
+    /// An ISO 20022 transaction is recorded under its id without white space, so that a copy with other
+    /// spaces finds it.
+    pub ignores_spaces_in_ids: bool,
     /// The directory keeps the time at which an identifier has left a bank.
     pub records_agent_changes: bool,
     /// Replaced encryption keys stay valid for minutes instead of an hour.
@@ -99,6 +102,8 @@ impl Rules {
             confirms_first_time: has_version_6,
             announces_archived_heights: has_version_6,
             keeps_all_records: version >= 7,
+            // The gateway's claims of spellings would take a payment's own record for that of a copy.
+            ignores_spaces_in_ids: false,
             records_agent_changes: version >= 7,
             shortens_key_grace_period: version >= 7,
             announces_available_batches: version >= 7,

@@ -20,12 +20,15 @@ fn has_plain_details(subject: &StatusSubject) -> bool {
     }
 }
 
-/// Returns the content of `subject` if its details were `tag`.
-fn compute_content(subject: &StatusSubject, tag: ContentTag) -> Option<Digest> {
-    let StatusSubject::Payment { transfer, credit } = subject else { return Some(tag.digest) };
+/// Lists the contents that a record of `subject` can have if its details were `tag`.
+fn list_contents(subject: &StatusSubject, tag: ContentTag) -> Vec<Digest> {
+    let StatusSubject::Payment { transfer, credit } = subject else { return vec![tag.digest] };
     let mut transfer = transfer.clone();
     (transfer.remittance_digest, transfer.terms.content_tag) = (tag.digest, Some(tag));
-    PaymentView { transfer: &transfer, credit: *credit }.compute_content(tag.rule)
+    let unspaced = transfer.remove_spaces().filter(|_| tag.rule.ignores_spaces());
+    (unspaced.iter().chain([&transfer]))
+        .filter_map(|transfer| PaymentView { transfer, credit: *credit }.compute_content(tag.rule))
+        .collect()
 }
 
 impl Client {
@@ -99,7 +102,9 @@ impl Client {
             rule.get_base_rule()
         };
         let is_match = |digest| {
-            compute_content(subject, ContentTag { rule, digest }).map(Into::into) == Some(content)
+            list_contents(subject, ContentTag { rule, digest })
+                .into_iter()
+                .any(|own| content == own.into())
         };
         let keys = self.get_remittance_keys().list_tag_keys();
         let plain_tags =

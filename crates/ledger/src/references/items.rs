@@ -26,6 +26,8 @@ pub enum ReferenceItem {
     RetentionHorizons(Vec<Micros>),
     /// Only snapshots from rules version 7 on have it.
     KeepsRecordsSince(Micros),
+    /// Likewise.
+    IgnoresSpacesSince(Micros),
 }
 
 pub(crate) struct ReferenceSnapshot {
@@ -64,6 +66,7 @@ impl ReferenceSnapshot {
                     .map(ReferenceItem::RetentionHorizons),
             )
             .chain(policy.keeps_records_since.map(ReferenceItem::KeepsRecordsSince))
+            .chain(policy.ignores_spaces_since.map(ReferenceItem::IgnoresSpacesSince))
     }
 }
 
@@ -95,6 +98,7 @@ impl State {
             ReferenceItem::TimeZone(start, zone) => policy.insert_time_zone(start, zone),
             ReferenceItem::RetentionHorizons(horizons) => policy.retention_horizons = horizons,
             ReferenceItem::KeepsRecordsSince(time) => policy.keeps_records_since = Some(time),
+            ReferenceItem::IgnoresSpacesSince(time) => policy.ignores_spaces_since = Some(time),
             ReferenceItem::KeyUsage { lifetime, key_row, usage } => {
                 let bank = (key_row < self.keys.get_row_count())
                     .then(|| self.keys.get_row(key_row).1.bank)

@@ -13,6 +13,7 @@ mod record;
 mod record_page;
 mod retention;
 mod rules;
+mod second_key;
 mod section;
 mod status;
 mod table;

@@ -117,6 +117,8 @@ pub(crate) struct ReferencePolicy {
     pub retention_horizons: Vec<Micros>,
     /// The ledger time before the first block whose rules keep all records.
     pub keeps_records_since: Option<Micros>,
+    /// Likewise for the second key of a reference with white space.
+    pub ignores_spaces_since: Option<Micros>,
 }
 
 impl ReferencePolicy {
@@ -131,6 +133,7 @@ impl ReferencePolicy {
             time_zones: vec![(Date::MIN, genesis.parameters.time_zone.clone().unwrap_or_default())],
             retention_horizons: Vec::new(),
             keeps_records_since: None,
+            ignores_spaces_since: None,
         }
     }
 

@@ -92,6 +92,17 @@ impl ReferencePrefetch {
         (batches, reads.load_extents(store).unwrap_or_default())
     }
 
+    fn plan_reads(&self, digests: &ClaimDigests, reads: &mut ReferenceReads) {
+        for lifetime in Lifetime::ALL.into_iter().filter(|&own| digests.may_be_stored[own as usize])
+        {
+            let id = TableId { bank: digests.bank, lifetime };
+            let horizon = self.policy.get_retention_horizon(id, self.ledger_time);
+            let mut lookup = TableLookup::new(digests.key, horizon);
+            self.stored.0[id.get_index()].extend_lookup(&mut lookup);
+            reads.add_lookup(&lookup);
+        }
+    }
+
     pub(crate) fn look_up_requests(
         &self,
         requests: &[CompactRequest],
@@ -111,15 +122,20 @@ impl ReferencePrefetch {
                         .for_each(|claim| claim.may_be_stored[lifetime as usize] = false);
                     continue;
                 }
-                let horizon = self.policy.get_retention_horizon(id, self.ledger_time);
                 // A rollback can lower the horizon, so an expired record is not absent.
                 for (claim, may_be_stored) in group.iter_mut().zip(pages.test_keys(&keys)) {
                     claim.may_be_stored[lifetime as usize] = may_be_stored;
-                    if may_be_stored {
-                        let mut lookup = TableLookup::new(claim.key, horizon);
-                        pages.extend_lookup(&mut lookup);
-                        reads.add_lookup(&lookup);
-                    }
+                }
+            }
+            group.iter().for_each(|claim| self.plan_reads(claim, reads));
+        }
+        if self.policy.ignores_spaces_since.is_some() {
+            for (request, digests) in requests.iter().zip(&claims) {
+                let find_subject = || Claim::from_operation(&request.operation)?.remove_spaces();
+                if let Some(ClaimDigests { bank, .. }) = *digests
+                    && let Some(subject) = find_subject()
+                {
+                    self.plan_reads(&Claim::from_subject(&subject).compute_digests(bank), reads);
                 }
             }
         }

@@ -95,6 +95,9 @@ impl State {
         if self.rules.keeps_all_records && policy.keeps_records_since.is_none() {
             Arc::make_mut(policy).start_keeping_records(parent_time);
         }
+        if self.rules.ignores_spaces_in_ids && policy.ignores_spaces_since.is_none() {
+            Arc::make_mut(policy).ignores_spaces_since = Some(parent_time);
+        }
         let policy = &self.totals.reference_policy;
         let compute_horizon = |bank| {
             let [standard, instant] = Lifetime::ALL.map(|lifetime| TableId { bank, lifetime });

@@ -66,10 +66,23 @@ impl State {
             // An undated transfer ends with its request, so any held record of its lifetime outlives it.
             (None, None) => 0,
         };
-        let digests = prefetched.unwrap_or_else(|| claim.compute_digests(id.bank));
-        let held = (self.look_up_claim(&claim, &digests).find_records(&self.loaded_extents))
+        let mut digests = prefetched.unwrap_or_else(|| claim.compute_digests(id.bank));
+        let mut held = (self.look_up_claim(&claim, &digests).find_records(&self.loaded_extents))
             .map_err(|reads| self.defer_block(reads))?;
-        let status = held.as_ref().map(|held| claim.compare_record(&digests, &held.record, access));
+        let mut status =
+            held.as_ref().map(|held| claim.compare_record(&digests, &held.record, access));
+        if held.is_none()
+            && let Some(second) = self.look_up_second_key(&claim, id.bank)
+        {
+            held = second
+                .find_records(&self.loaded_extents)
+                .map_err(|reads| self.defer_block(reads))?;
+            if held.is_some() || second.takes_new_record() {
+                digests = second.digests;
+            }
+            status = (held.as_ref())
+                .map(|held| second.get_claim().compare_record(&digests, &held.record, access));
+        }
         // The first record of this return may have expired, so any other rejection could be wrong.
         if !matches!(status, Some(PaymentStatus::Settled(_)))
             && self.is_late_undated_return(&claim)

@@ -9,6 +9,7 @@ use wulan_types::{
 
 use super::claim::{Claim, ClaimDigests, ClaimLookup};
 use super::policy::is_postdated;
+use super::second_key::SecondLookup;
 use super::table::{ReferenceExtents, ReferenceReads, TableId};
 use crate::Ledger;
 
@@ -31,6 +32,7 @@ pub struct StatusLookup {
     access: Access,
     digests: ClaimDigests,
     lookup: ClaimLookup,
+    second: Option<Box<SecondLookup>>,
     /// That of a dated subject.
     last_time: Option<Micros>,
     /// By lifetime, those at the replica's clock for an undated payment.
@@ -47,8 +49,21 @@ impl StatusLookup {
         if !is_accepted && claim.get_date().is_some() {
             return Ok(self.status_without_record.clone());
         }
-        let Some(held) = self.lookup.find_records(extents)? else {
-            return Ok(self.status_without_record.clone());
+        let second = self.second.as_ref().map(|own| (own, own.find_records(extents)));
+        let (held, claim, digests) = match (self.lookup.find_records(extents), second) {
+            (Ok(Some(held)), _) => (held, claim, &self.digests),
+            (Ok(None), Some((second, Ok(Some(held))))) => {
+                (held, second.get_claim(), &second.digests)
+            }
+            (Ok(None), None | Some((_, Ok(None)))) => {
+                return Ok(self.status_without_record.clone());
+            }
+            // A query has one round of reads.
+            (first, second) => {
+                let mut reads = first.err().unwrap_or_default();
+                reads.add_reads(second.and_then(|own| own.1.err()).unwrap_or_default());
+                return Err(reads);
+            }
         };
         let has_expired = |horizons: [Micros; 2]| {
             held.last_times != [None; 2]
@@ -58,7 +73,7 @@ impl StatusLookup {
                     .zip(horizons)
                     .all(|(time, horizon)| time < Some(horizon))
         };
-        Ok(match claim.compare_record(&self.digests, &held.record, self.access) {
+        Ok(match claim.compare_record(digests, &held.record, self.access) {
             status @ PaymentStatus::Settled(_) if !is_accepted => RecordStatus::Known(status),
             _ if !is_accepted => self.status_without_record.clone(),
             _ if self.clock_horizons.is_some_and(has_expired) => RecordStatus::Undecided,
@@ -122,6 +137,7 @@ impl Ledger {
             });
         Some(StatusLookup {
             dropped_times: state.find_dropped_times(access.bank, &claim),
+            second: state.look_up_second_key(&claim, access.bank),
             subject,
             access,
             digests,
@@ -142,6 +158,12 @@ impl Ledger {
     /// records, and none that earlier rules have dropped could still bind one.
     pub fn has_all_records(&self, bank: BankId) -> bool {
         self.state.has_all_records(bank)
+    }
+
+    /// Returns whether execution finds every ISO 20022 transaction of the existing `bank` under any white
+    /// space in its id. It never turns false again.
+    pub fn has_unspaced_records(&self, bank: BankId) -> bool {
+        self.state.has_second_keys(bank)
     }
 
     /// Returns the limits and the occupancy of a table of the existing `bank`.

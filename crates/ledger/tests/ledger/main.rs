@@ -20,5 +20,6 @@ mod retention;
 mod returns;
 mod rules;
 mod rules_versions;
+mod second_key;
 mod settings;
 mod snapshots;

@@ -82,7 +82,7 @@ impl Generator<'_> {
     fn sample_recorded_operation(&mut self, bank: ReplicaId, time: Micros) -> Operation {
         let (from, terms) =
             ((self.sample_bank(bank), self.sample_item(&[0, 0, 0, 7])), self.sample_terms(time));
-        let reference = self.sample_item(&["A", "A", "B", "C", UETR]);
+        let reference = self.sample_item(&["AB", "AB", "A B", "A  B", "C", UETR]);
         match self.random.random_range(0..12) {
             0 => Operation::DeclareList(
                 ListDeclaration {
@@ -238,7 +238,7 @@ impl Generator<'_> {
     fn sample_return(&mut self, time: Micros) -> Option<Request> {
         let credit = self.credits.rchunks(12).next()?.choose(&mut self.random)?.clone();
         let amount = self.sample_item(&[None, None, Some(0), Some(1), Some(500), Some(u64::MAX)]);
-        let reference = self.sample_item(&["A", "R", "S"]);
+        let reference = self.sample_item(&["A B", "R", "S"]);
         let mut credit_return = self.fixture.create_return(&credit, amount, reference).unwrap();
         match self.random.random_range(0..12) {
             0 => credit_return.transfer.to.number ^= 1,
@@ -556,7 +556,7 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
     let earlier_version = BASE_RULES_VERSION + (seed / 16 % 2) as RulesVersion;
     let get_rules = |height| match height < activation_height {
         true => Rules::from_version(earlier_version),
-        false => Rules::from_version(LATEST_RULES_VERSION),
+        false => Rules { ignores_spaces_in_ids: true, ..Rules::from_version(LATEST_RULES_VERSION) },
     };
     let mut ledger = Ledger::from_genesis(genesis);
     // This one sees only committed blocks, and is never restored.

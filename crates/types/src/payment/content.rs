@@ -58,6 +58,12 @@ impl ContentRule {
         if self.0 < KEYED_FLAG { self } else { Self(self.0 % (1 << BASE_RULE_BITS)) }
     }
 
+    /// Returns whether a payment under this rule is recorded under its reference without white space.
+    /// See [`crate::Rules::ignores_spaces_in_ids`].
+    pub fn ignores_spaces(self) -> bool {
+        self.get_base_rule() == Self::ISO_TRANSACTION
+    }
+
     pub fn is_keyed(self) -> bool {
         self.0 >= KEYED_FLAG && self.get_base_rule() != Self::REFERENCE_ONLY
     }
@@ -169,9 +175,15 @@ impl PaymentView<'_> {
         Some((from, to, amount, reference, details))
     }
 
-    /// Returns whether this is the same payment as `first`, under the content rule of `first`.
+    /// Returns whether this is the same payment as `first`, under the content rule of `first`. White
+    /// space in the id of an ISO 20022 transaction does not count.
     pub fn is_repeat_of(&self, first: &PaymentView) -> bool {
         let rule = first.get_content_rule();
-        self.compute_content(rule) == first.compute_content(rule)
+        let compute_content = |payment: &PaymentView| {
+            let unspaced = payment.transfer.remove_spaces().filter(|_| rule.ignores_spaces());
+            let transfer = unspaced.as_ref().unwrap_or(payment.transfer);
+            PaymentView { transfer, credit: payment.credit }.compute_content(rule)
+        };
+        compute_content(self) == compute_content(first)
     }
 }

@@ -32,6 +32,10 @@ fn compute_hash(value: impl Hash) -> u64 {
     hasher.finish()
 }
 
+fn compute_key(recall_kind: Option<u8>, reference: &str) -> Key {
+    [0u64, 1].map(|seed| compute_hash((seed, recall_kind, reference)))
+}
+
 #[derive(Clone)]
 enum Content {
     /// `details` is the hash of the tag, or without one that of the remittance.
@@ -41,6 +45,10 @@ enum Content {
 }
 
 impl Content {
+    fn is_iso_transaction(&self) -> bool {
+        matches!(self, Self::Payment { tag_rule: Some(rule), .. } if rule.get() == 2 || rule.get() & 0x8003 == 0x8002)
+    }
+
     fn from_operation(operation: &Operation) -> Self {
         let Some(remittance_digest) = operation.get_details().map(|own| &own.remittance_digest)
         else {
@@ -195,9 +203,15 @@ impl ModelRequest<'_> {
             Operation::ImportVerdict(import) => import.date,
             operation => operation.get_terms().date,
         };
-        let reference = self.operation.get_reference()?;
         let kind = self.operation.get_recall().map(|recall| recall.kind as u8);
-        Some(([0u64, 1].map(|seed| compute_hash((seed, kind, reference))), date))
+        Some((compute_key(kind, self.operation.get_reference()?.as_str()), date))
+    }
+
+    /// Returns the key of the reference without its white space, unless this is a recall.
+    fn find_second_key(&self) -> Option<Key> {
+        let text = self.operation.get_reference()?.as_str();
+        (text.contains(char::is_whitespace) && self.operation.get_recall().is_none())
+            .then(|| compute_key(None, &text.replace(char::is_whitespace, "")))
     }
 
     fn get_table_index(&self) -> usize {
@@ -389,9 +403,14 @@ impl ReferenceModel {
         outcome: Outcome,
     ) {
         let Some((key, _)) = request.get_key_and_date() else { return };
+        let keys = [Some(key), request.find_second_key()];
         for table in &mut self.tables[usize::from(request.access.bank)] {
-            if let Some((first, last_time)) =
-                table.records.get(&key).filter(|own| own.0.position == reservation).cloned()
+            let find_record = |key| Some((key, table.records.get(&key)?.clone()));
+            if let Some((key, (first, last_time))) = keys
+                .into_iter()
+                .flatten()
+                .filter_map(find_record)
+                .find(|own| own.1.0.position == reservation)
             {
                 let record = Record { position: request.position, outcome, ..first };
                 table.add_record(request.signer, key, record, last_time.max(self.time));
@@ -430,6 +449,34 @@ impl ReferenceModel {
             _ => starts.rev().find(|&start| start <= time).unwrap_or(0),
         };
         is_uuid || last_time >= day_start || matches!(record.outcome, Outcome::Reserved { .. })
+    }
+
+    fn find_record(
+        &self,
+        request: &ModelRequest,
+        key: Key,
+        date: Option<PaymentDate>,
+    ) -> Option<&Record> {
+        let records = self.tables[usize::from(request.access.bank)].iter().filter_map(|table| {
+            let (record, last_time) = table.records.get(&key)?;
+            (*last_time >= table.record_horizon
+                || self.is_bound_by(request.operation, date, record, *last_time))
+            .then_some(record)
+        });
+        records.max_by_key(|record| record.position)
+    }
+
+    /// Returns `exact_key`, unless that is free and the spaces in the reference do not count.
+    fn select_key(&self, request: &ModelRequest, exact_key: Key, date: Option<PaymentDate>) -> Key {
+        let applies = |&key: &Key| {
+            self.rules.ignores_spaces_in_ids
+                && self.find_record(request, exact_key, date).is_none()
+                && (Content::from_operation(request.operation).is_iso_transaction()
+                    || self
+                        .find_record(request, key, date)
+                        .is_some_and(|own| own.content.is_iso_transaction()))
+        };
+        request.find_second_key().filter(applies).unwrap_or(exact_key)
     }
 
     fn get_table(&mut self, request: &ModelRequest) -> &mut Table {
@@ -473,13 +520,8 @@ impl ReferenceModel {
             _ => {}
         }
         let late_reason = (is_late_return && date.is_none()).then_some(ReturnWindowEnded);
-        let records = self.tables[usize::from(access.bank)].iter().filter_map(|table| {
-            let (record, last_time) = table.records.get(&key)?;
-            (*last_time >= table.record_horizon
-                || self.is_bound_by(operation, date, record, *last_time))
-            .then_some(record)
-        });
-        let Some(first) = records.max_by_key(|record| record.position).cloned() else {
+        let key = self.select_key(request, key, date);
+        let Some(first) = self.find_record(request, key, date).cloned() else {
             if let Some(reason) =
                 late_reason.or(denial).or(self.is_full(request).then_some(ReferenceTableFull))
             {
@@ -561,6 +603,7 @@ impl ReferenceModel {
         };
         let last_time = self.convert_date(date).map_or(0, |(_, last)| last).max(self.time);
         let record = Record { content: Content::from_operation(operation), position, outcome };
+        let key = self.select_key(request, key, date);
         self.get_table(request).add_record(signer, key, record, last_time);
     }
 }
