@@ -33,10 +33,9 @@ impl Storage {
             MaintenanceTask::Space => self.update_space(now).map(|()| false),
             MaintenanceTask::Seal => {
                 let pruning_result = self.prune_history();
-                let scrub_started_at = maintenance.get_gauges().scrub_started_at;
                 let mut sealer = self.sealer.lock();
-                let has_sealed = !self.awaits_space()
-                    && sealer.run_step(history, self.can_grow(), now, scrub_started_at)?;
+                let has_sealed =
+                    !self.awaits_space() && sealer.run_step(history, self.can_grow(), now)?;
                 // A snapshot's commit must not wait for a whole conversion or repair.
                 MutexGuard::unlock_fair(sealer);
                 pruning_result.map(|()| has_sealed)
@@ -49,7 +48,6 @@ impl Storage {
                     scrubber.run_step(history, &self.manifest, &self.chunks, &self.pages, now);
                 let mut gauges = maintenance.gauges.lock();
                 gauges.scrub_pass_count = scrubber.pass_count;
-                gauges.scrub_started_at = scrubber.progress.started_at.unwrap_or(0);
                 gauges.scrub_verified_at = scrubber.progress.verified_at;
                 result.map(|()| false)
             }

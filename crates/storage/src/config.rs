@@ -17,6 +17,9 @@ pub struct StorageConfig {
     pub scrub_period_s: u64,
     /// The size at which the log starts a new file, 4 KiB to 1 GiB.
     pub log_file_bytes: u64,
+    /// A segment links its log files, with the votes in them, if that takes at most this much more space
+    /// than a copy of its payloads. A higher value saves writes under a low load.
+    pub max_link_overhead_percent: u64,
     /// The disk counts as full below this much free space. The default is 4 GiB, or a tenth of the
     /// disk if that is less.
     pub reserve_bytes: Option<u64>,
@@ -36,6 +39,7 @@ impl Default for StorageConfig {
         Self {
             scrub_period_s: 7 * DAY_S,
             log_file_bytes: 64 * MEBIBYTE,
+            max_link_overhead_percent: 5,
             reserve_bytes: None,
             direct_io: true,
             marker_file: None,
@@ -49,6 +53,7 @@ impl StorageConfig {
         let limits = [
             // Recovery reads a whole log file into memory.
             ("log_file_bytes", self.log_file_bytes, 4096..=1024 * MEBIBYTE),
+            ("max_link_overhead_percent", self.max_link_overhead_percent, 0..=100_000),
             ("scrub_period_s", self.scrub_period_s, 1..=366 * DAY_S),
             ("reference_index_bytes", self.reference_index_bytes, 16 * MEBIBYTE..=1 << 50),
         ];

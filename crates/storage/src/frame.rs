@@ -36,13 +36,15 @@ pub(crate) enum FrameKind {
     Chunk,
     /// Follows a `Chunk`, and verifies its first bytes alone.
     ChunkPrefix,
+    /// Replaces `Block` from disk format 7 on.
+    PackedBlock,
 }
 
 #[derive(Debug, Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub(crate) struct FrameHeader {
     marker: Marker,
     pub kind: FrameKind,
-    payload_length: u32,
+    pub payload_length: u32,
     /// The bytes of the file that were durable before this frame was written.
     pub synced_offset: u64,
     pub payload_crc: u32,
@@ -109,8 +111,12 @@ impl FrameGroup {
         }
     }
 
-    /// Appends a frame and returns its offset.
-    pub fn push_frame(&mut self, kind: FrameKind, payload: impl Into<Bytes>) -> io::Result<u64> {
+    /// Appends a frame at `end_offset`.
+    pub fn push_frame(
+        &mut self,
+        kind: FrameKind,
+        payload: impl Into<Bytes>,
+    ) -> io::Result<FrameHeader> {
         let (offset, payload) = (self.end_offset, payload.into());
         let header = FrameHeader {
             marker: self.marker,
@@ -125,7 +131,7 @@ impl FrameGroup {
         crc.copy_from_slice(&compute_header_crc(checked, offset));
         self.end_offset += header.get_frame_length() as u64;
         self.frames.push((bytes, payload));
-        Ok(offset)
+        Ok(header)
     }
 
     pub fn iterate_slices(&self) -> impl Iterator<Item = &[u8]> {

@@ -1,6 +1,7 @@
 //! Names of the files in a data directory.
 
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -109,6 +110,10 @@ impl Layout {
         read_frame(&*file, self.get_marker(location.file), location.offset, kind)
             .map_err(|error| create_data_error(error.to_string()))
             .with_path(&path)
+    }
+
+    pub fn read_range(&self, path: &Path, range: Range<u64>) -> io::Result<Bytes> {
+        self.file_system.open_file(path, OpenMode::Read)?.read_range(range)
     }
 
     /// Returns the highest existing log file that is at least `first_file`.

@@ -13,6 +13,7 @@ pub mod history;
 mod layout;
 mod log;
 mod log_damage;
+mod logged_frame;
 mod maintenance;
 mod manifest;
 mod restorations;

@@ -32,7 +32,6 @@ pub(crate) struct Gauges {
     pub scrub_pass_count: u64,
     pub scrub_age_s: u64,
     pub failed_step_count: u64,
-    pub(crate) scrub_started_at: Micros,
     pub(crate) scrub_verified_at: Option<Micros>,
     pub(crate) measured_at: Option<Micros>,
 }

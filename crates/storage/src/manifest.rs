@@ -6,6 +6,7 @@
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
@@ -19,6 +20,7 @@ use crate::{BASE_FORMAT_VERSION, FORMAT_VERSION, StorageError};
 
 const MAGIC: [u8; 8] = *b"WULANLOG";
 const CRC_BYTES: usize = 4;
+const PACKED_BLOCK_FORMAT_VERSION: u32 = 7;
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct StoredSnapshot {
@@ -121,6 +123,8 @@ pub(crate) struct ManifestFile {
     path: PathBuf,
     /// Held while the file is written.
     manifest: Mutex<Manifest>,
+    /// The durable one. The log reads it without waiting for that lock.
+    format_version: AtomicU32,
 }
 
 impl ManifestFile {
@@ -146,7 +150,8 @@ impl ManifestFile {
         if manifest.owner != owner {
             return Err(StorageError::WrongMember { path, found: manifest.owner, expected: owner });
         }
-        let file = Self { file_system, path, manifest: Mutex::new(manifest) };
+        let format_version = manifest.format_version.max(BASE_FORMAT_VERSION).into();
+        let file = Self { file_system, path, manifest: Mutex::new(manifest), format_version };
         if is_new {
             file.save_change(|_| {})?;
         }
@@ -170,10 +175,19 @@ impl ManifestFile {
     /// Makes the releases that lack `rules_version` refuse the directory. Their archive processes exit.
     pub fn require_rules_version(&self, rules_version: RulesVersion) -> io::Result<()> {
         let version = FORMAT_VERSION.min(rules_version.into());
-        if version <= self.manifest.lock().format_version.max(BASE_FORMAT_VERSION) {
+        if version <= self.format_version.load(Relaxed) {
             return Ok(());
         }
-        self.save_change(|manifest| manifest.format_version = version)
+        self.save_change(|manifest| {
+            manifest.format_version = manifest.format_version.max(version)
+        })?;
+        self.format_version.fetch_max(version, Relaxed);
+        Ok(())
+    }
+
+    /// Returns whether only releases that read packed blocks and links can open the directory.
+    pub fn permits_packed_blocks(&self) -> bool {
+        self.format_version.load(Relaxed) >= PACKED_BLOCK_FORMAT_VERSION
     }
 
     /// Makes a change that may be lost. The next [`Self::save_change`] stores it.

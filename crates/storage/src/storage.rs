@@ -7,7 +7,9 @@ use std::sync::atomic::AtomicBool;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wulan_types::{CheckpointPage, Chunk, Digest, Height, ReplicaId, Request, SnapshotCertificate};
+use wulan_types::{
+    CheckpointPage, Chunk, Digest, Height, ReplicaId, Request, RulesVersion, SnapshotCertificate,
+};
 
 use crate::file_system::File;
 use crate::history::{
@@ -57,7 +59,8 @@ impl Storage {
         let allocator = Arc::new(Allocator::new(layout.clone(), &config)?);
         let chunks = Arc::new(ChunkStore::new(layout.clone()));
         let pages = Arc::new(PageStore::new(layout.clone()));
-        let (log_queue, sealer) = (Arc::<LogQueue>::default(), Arc::<Mutex<Sealer>>::default());
+        let (log_queue, sealer) =
+            (Arc::<LogQueue>::default(), Arc::new(Mutex::new(Sealer::new(&config))));
         let snapshots = Snapshots::new(CommittedParts {
             layout: layout.clone(),
             manifest: manifest.clone(),
@@ -91,6 +94,11 @@ impl Storage {
             restorations_lock: Mutex::default(),
             lock_file,
         })
+    }
+
+    /// Raises the disk format to that of `rules_version`, as a block that activates them does.
+    pub fn require_rules_version(&self, rules_version: RulesVersion) -> io::Result<()> {
+        self.manifest.require_rules_version(rules_version)
     }
 
     /// Serves `legacy`'s heights, and converts them in the background.

@@ -59,15 +59,22 @@ fn each_damage_lowers_the_margin_until_it_is_repaired() {
 
 #[test]
 fn no_crash_or_failed_sync_of_all_members_loses_data() {
-    for files in [FileClass::Segments, FileClass::Fragments, FileClass::Snapshots, FileClass::Log] {
+    let classes = [FileClass::Segments, FileClass::Fragments, FileClass::Snapshots, FileClass::Log];
+    let linked_cases = [(FileClass::Segments, true), (FileClass::Fragments, true)];
+    for (files, has_links) in classes.map(|files| (files, false)).into_iter().chain(linked_cases) {
         let mut plan = create_storage_plan(9, Some(2));
+        if has_links {
+            plan.storage.max_link_overhead_percent = 100_000;
+        }
         for (index, replica) in (0..16).zip((0..4).cycle()) {
             let start = index as Micros / 4 * 2 * SECOND;
             let fault = StorageFault::Crash { files, change_count: index };
             add_fault(&mut plan, start..start + 2 * SECOND, replica..replica + 1, fault);
         }
         add_fault(&mut plan, 8 * SECOND..9 * SECOND, 0..4, StorageFault::FailedSync { files });
-        let counts = run_checked(&plan).coverage.counts;
+        let coverage = run_checked(&plan).coverage;
+        assert!(!has_links || coverage.marks.contains_key("segment_links_log_files"), "{files:?}");
+        let counts = coverage.counts;
         assert!(
             counts["storage_stops"] >= 16 && counts["pruned_blocks"] > 0,
             "{files:?}: {counts:?}"

@@ -1,12 +1,15 @@
 //! Operations that combine the primitives of any [`FileSystem`] with their syncs.
 
 use std::io::{self, ErrorKind, IoSlice};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::thread;
 
+use bytes::Bytes;
+
 use super::{File, FileSystem, OpenMode, SECTOR_BYTES};
-use crate::error::PathContext;
+use crate::error::{PathContext, create_data_error};
 
 /// Bounds the dirty pages of a long write that a log sync can queue behind.
 const SYNC_INTERVAL_BYTES: u64 = 4 * 1024 * 1024;
@@ -128,6 +131,14 @@ impl dyn FileSystem {
 impl dyn File + '_ {
     pub fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         self.write_slices_at(&mut [IoSlice::new(bytes)], offset)
+    }
+
+    /// Reports an unreadable sector as damage.
+    pub(crate) fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        (self.read_exact_at(&mut bytes, range.start))
+            .map_err(|error| create_data_error(error.to_string()))?;
+        Ok(bytes.into())
     }
 
     /// Reads the file into `buffer`, with zeros for unreadable sectors. Returns the end of the last one.

@@ -1,7 +1,7 @@
 //! Which heights are required, where they are stored, and what is known to be wrong with them.
 //! It is rebuilt from the file names and the log at each start, and does no I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -10,7 +10,8 @@ use wulan_types::{Height, Micros, SECOND};
 
 use super::files::{FileLengths, FilePair};
 use super::logged_block::{CertifiedHeight, LoggedBlock};
-use super::segment::Segment;
+use super::segment::{LinkedRanges, Segment};
+use crate::layout::{Location, LogFileId};
 
 pub(super) type HeightSet = RangeInclusiveSet<Height>;
 
@@ -96,12 +97,19 @@ pub(super) struct Catalog {
     pub required_segments: BTreeMap<Height, Segment>,
     /// Every segment that ends up to this height is required.
     pub segmented_height: Height,
-    /// The latest logged block that the stream has appended or passed over.
-    pub streamed_height: Height,
-    /// The end of the segment that the sealer is merging from the log.
+    /// The latest logged block whose keys the sealer has hashed or passed over.
+    pub hashed_height: Height,
+    /// The log's frames before it are durable.
+    pub synced_location: Location,
+    /// Those in which the replay has found damage. A hole changes no length, so the first check of
+    /// a pair that links one reads all of it.
+    pub damaged_log_files: BTreeSet<LogFileId>,
+    /// The latest written block of the segment that the sealer is merging from the log.
     pub merging_height: Option<Height>,
     /// With their lengths when their footers were last read.
     pub files: BTreeMap<FilePair, Option<FileLengths>>,
+    /// Of those `files` that have links, once their footers were read.
+    pub linked_ranges: BTreeMap<FilePair, LinkedRanges>,
     pub file_bytes: u64,
     unchecked_count: usize,
     sealed_heights: HeightSet,
@@ -209,7 +217,7 @@ impl Catalog {
         }
         defects.damaged.remove(height..=height);
         defects.missing_shares.remove(height..=height);
-        if !logged.batches.iter().all(|batch| batch.label.has_share()) {
+        if !logged.has_shares() {
             defects.missing_shares.insert(height..=height);
         }
         self.logged_blocks.insert(height, Arc::new(logged));
@@ -239,8 +247,15 @@ impl Catalog {
         self.file_bytes -= previous.iter().flatten().sum::<u64>();
     }
 
+    pub fn set_linked_ranges(&mut self, pair: FilePair, ranges: LinkedRanges) {
+        if self.files.contains_key(&pair) && !ranges.is_empty() {
+            self.linked_ranges.insert(pair, ranges);
+        }
+    }
+
     fn remove_files(&mut self, pair: FilePair) {
-        self.set_lengths(pair, [0; 2]);
+        self.set_lengths(pair, FileLengths::default());
+        self.linked_ranges.remove(&pair);
         self.files.remove(&pair);
         self.defects.remove(&Source::Files(pair));
         self.unsealed_heights.remove(&Source::Files(pair));

@@ -21,7 +21,11 @@ const MIN_PASS_INTERVAL: Micros = SECOND;
 impl History {
     /// Reads the footers of `pair` unless its lengths are unchanged. Returns whether it did.
     pub(super) fn check_files(&self, pair: FilePair) -> io::Result<bool> {
-        let lengths = pair.measure_lengths(&self.layout)?;
+        let measure_lengths = || {
+            let ranges = self.catalog.lock().linked_ranges.get(&pair).cloned().unwrap_or_default();
+            pair.measure_lengths(&self.layout, &ranges).map(|lengths| (lengths, ranges))
+        };
+        let (mut lengths, _) = measure_lengths()?;
         let Some(known_lengths) = self.catalog.lock().files.get(&pair).copied() else {
             return Ok(false);
         };
@@ -35,6 +39,15 @@ impl History {
             let report = self.start_verification(pair).map(|verifier| verifier.report);
             self.record_report(pair, report, false);
         }
+        // Only the footers tell which links must exist.
+        if known_lengths.is_none() && self.catalog.lock().linked_ranges.contains_key(&pair) {
+            let ([.., linked_bytes], ranges) = measure_lengths()?;
+            lengths[2] = linked_bytes;
+            let is_damaged = |(file, _)| self.catalog.lock().damaged_log_files.contains(&file);
+            if linked_bytes < ranges.count_bytes() || ranges.list_ranges().any(is_damaged) {
+                self.verify_files(pair);
+            }
+        }
         self.catalog.lock().set_lengths(pair, lengths);
         Ok(true)
     }
@@ -43,7 +56,9 @@ impl History {
         let segment = self.catalog.lock().get_expected_segment(pair);
         let source = pair.open_source(&self.layout);
         source.evict_pages();
-        SegmentVerifier::check_footers(source, self.cluster_id, segment)
+        let verifier = SegmentVerifier::check_footers(source, self.cluster_id, segment)?;
+        self.catalog.lock().set_linked_ranges(pair, verifier.get_linked_ranges());
+        Ok(verifier)
     }
 
     /// Returns whether the files are intact.

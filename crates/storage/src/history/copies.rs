@@ -170,13 +170,7 @@ impl<'a> BlockCopies<'a> {
         let (block, certificate) = self.read_block()?;
         let batches =
             block.batches.iter().map(|id| self.read_batch(id)).collect::<Result<_, _>>()?;
-        Ok(EncodedBlock {
-            block,
-            block_bytes: None,
-            certificate,
-            batches,
-            requests: self.read_single_requests()?,
-        })
+        Ok(EncodedBlock { block, certificate, batches, requests: self.read_single_requests()? })
     }
 
     /// Adds to `fetched` what the stored copies have beyond it.

@@ -1,14 +1,16 @@
 //! The segment and fragment files of a data directory.
 
 use std::io;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use wulan_types::Height;
 
 use super::catalog::HeightSet;
-use super::segment::{DiskSource, Segment, SegmentFile};
+use super::segment::{
+    DiskSource, LINK_DIRECTORY_EXTENSION, LinkedRanges, Segment, SegmentFile, get_link_path,
+};
 use crate::file_system::{AtomicFile, allow_missing};
 use crate::layout::Layout;
 
@@ -25,8 +27,8 @@ pub(super) struct FilePair {
     pub sequence: u64,
 }
 
-/// Of [`SegmentFile::REQUIRED`]. An absent file has length 0.
-pub(super) type FileLengths = [u64; 2];
+/// Of [`SegmentFile::REQUIRED`], and then of the linked ranges that exist. An absent file has length 0.
+pub(super) type FileLengths = [u64; 3];
 
 impl FilePair {
     /// Returns a key that sorts before the segments that start at `height` or later.
@@ -54,6 +56,10 @@ impl FilePair {
 
     pub fn get_damage_marker_path(&self, layout: &Layout) -> PathBuf {
         self.get_path(layout, SegmentFile::Blocks).with_extension("damaged")
+    }
+
+    pub fn get_link_directory(&self, layout: &Layout) -> PathBuf {
+        self.get_path(layout, SegmentFile::Blocks).with_extension(LINK_DIRECTORY_EXTENSION)
     }
 
     fn parse_path(layout: &Layout, path: &Path) -> Option<Self> {
@@ -102,17 +108,40 @@ impl FilePair {
         file_system.sync_parent(&path)
     }
 
-    pub fn measure_lengths(&self, layout: &Layout) -> io::Result<FileLengths> {
+    pub fn measure_lengths(
+        &self,
+        layout: &Layout,
+        ranges: &LinkedRanges,
+    ) -> io::Result<FileLengths> {
         let [blocks, share] = SegmentFile::REQUIRED
             .map(|file| layout.file_system.get_file_length(&self.get_path(layout, file)));
-        Ok([blocks?, share?])
+        let measure_link = |(file, range): (_, Range<u64>)| {
+            let path = get_link_path(&self.get_link_directory(layout), file);
+            Ok(layout
+                .file_system
+                .get_file_length(&path)?
+                .min(range.end)
+                .saturating_sub(range.start))
+        };
+        Ok([blocks?, share?, ranges.list_ranges().map(measure_link).sum::<io::Result<_>>()?])
     }
 
     /// Needs no sync: files that return after a crash are deleted again.
     pub fn delete_files(&self, layout: &Layout) -> io::Result<()> {
         let paths = SegmentFile::REQUIRED.map(|file| self.get_path(layout, file));
         ([self.get_damage_marker_path(layout)].iter().chain(&paths))
-            .try_for_each(|path| allow_missing(layout.file_system.remove_file(path)).map(drop))
+            .try_for_each(|path| allow_missing(layout.file_system.remove_file(path)).map(drop))?;
+        self.delete_links(layout)
+    }
+
+    pub fn delete_links(&self, layout: &Layout) -> io::Result<()> {
+        let directory = self.get_link_directory(layout);
+        if !layout.file_system.has_entry(&directory)? {
+            return Ok(());
+        }
+        // Files that returned after a crash without their links would count as damaged.
+        layout.file_system.sync_parent(&directory)?;
+        layout.file_system.remove_directory(&directory)
     }
 }
 
@@ -126,6 +155,14 @@ fn resolve_staged_file(layout: &Layout, staged_path: &Path) -> io::Result<()> {
         return file_system.rename_file(staged_path, &blocks_path);
     }
     file_system.remove_file(staged_path)
+}
+
+/// The sorted `paths` are the entries of the directory that holds `path`.
+fn is_unused_link_directory(path: &Path, paths: &[PathBuf]) -> bool {
+    let has_file =
+        |file: SegmentFile| paths.binary_search(&path.with_extension(file.get_extension())).is_ok();
+    path.extension() == Some(LINK_DIRECTORY_EXTENSION.as_ref())
+        && !SegmentFile::REQUIRED.into_iter().any(has_file)
 }
 
 /// Lists the entries of `directory`. With `is_recovering`, it deletes unfinished files, and syncs
@@ -146,6 +183,10 @@ pub(super) fn list_committed_files(
         (paths.iter().filter(|path| path.extension() == Some(STAGED_EXTENSION.as_ref())))
             .try_for_each(|path| resolve_staged_file(layout, path))?;
         file_system.sync_directory(directory)?;
+        // A crash may have come before the commit of a pair, or after its deletion.
+        for path in paths.iter().filter(|path| is_unused_link_directory(path, &paths)) {
+            file_system.remove_directory(path)?;
+        }
     }
     Ok(paths)
 }

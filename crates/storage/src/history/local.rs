@@ -11,14 +11,13 @@ use wulan_types::{Digest, Height, ReplicaId};
 
 use super::catalog::{Catalog, HistoryGaps, Source, count_heights, subtract_heights};
 use super::files::{FilePair, finish_deletions, list_file_pairs};
-use super::frame_cache::FrameQueue;
 use super::legacy::{AttachedLegacyHistory, LegacyHistory};
 use super::logged_block::CertifiedHeight;
 use super::reader::HistoryReader;
 use super::request_cache::RequestCache;
 use super::segment::{Segment, SegmentReader, SegmentSource};
 use super::skipped_batches::SkippedBatches;
-use crate::layout::Layout;
+use crate::layout::{Layout, Location, LogFileId};
 use crate::manifest::Manifest;
 
 /// Each holds two file descriptors.
@@ -50,7 +49,6 @@ pub(crate) struct History {
     pub(super) is_writable: bool,
     /// The log thread takes this lock, so nothing holds it during I/O.
     pub(super) catalog: Mutex<Catalog>,
-    pub frame_queue: Mutex<FrameQueue>,
     pub(super) reader_cache: ReaderCache,
     pub(super) skipped_batches: SkippedBatches,
     pub(super) request_cache: RequestCache,
@@ -72,7 +70,6 @@ impl History {
             member: manifest.owner,
             is_writable,
             catalog: Mutex::default(),
-            frame_queue: Mutex::default(),
             reader_cache: ReaderCache::default(),
             skipped_batches: SkippedBatches::open_directory(layout.clone(), is_writable)?,
             request_cache: RequestCache::new(layout.clone()),
@@ -142,6 +139,29 @@ impl History {
     pub fn publish_heights(&self, heights: impl IntoIterator<Item = CertifiedHeight>) {
         let mut catalog = self.catalog.lock();
         heights.into_iter().for_each(|height| catalog.add_certified_height(height));
+    }
+
+    pub fn report_log_damage(&self, file: LogFileId) {
+        self.catalog.lock().damaged_log_files.insert(file);
+    }
+
+    /// Notes that the frames before `location` are durable.
+    pub fn set_synced_location(&self, location: Location) {
+        self.catalog.lock().synced_location = location;
+    }
+
+    /// Returns about how many bytes of log the sealer has yet to process, and whether it can proceed.
+    pub fn measure_backlog(&self, log_file_bytes: u64) -> (u64, bool) {
+        let catalog = self.catalog.lock();
+        let height = catalog.merging_height.unwrap_or(Height::MAX).min(catalog.hashed_height);
+        let mut blocks = catalog.logged_blocks.range(height + 1..);
+        let Some(((&first_height, first), (_, last))) = blocks.next().zip(blocks.next_back())
+        else {
+            return (0, false);
+        };
+        let [start, end] =
+            [first, last].map(|own| own.certificate.file * log_file_bytes + own.certificate.offset);
+        (end.saturating_sub(start), first_height <= catalog.segmented_height)
     }
 
     pub fn require_segments(&self, segments: &[Segment]) {

@@ -1,15 +1,16 @@
 //! The frames of a certified block in the log.
 
 use std::io;
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, OnceLock, Weak};
 
-use wulan_types::{BatchId, Block, BlockCertificate, BlockHeader, Height};
+use wulan_types::{BatchId, Block, BlockCertificate, BlockHeader, Height, SignatureSet};
 
-use super::frame_cache::FrameCache;
+use super::packed_block::unpack_block;
 use super::segment::{KeyHash, list_key_hashes};
-use super::stored_block::{BatchLabel, EncodedBatch, EncodedBlock};
+use super::stored_block::{BatchLabel, EncodedBatch};
 use crate::frame::FrameKind;
 use crate::layout::{Layout, Location};
+use crate::logged_frame::{LoggedFrame, read_payloads};
 
 /// A height that is known to be certified.
 pub(crate) struct CertifiedHeight {
@@ -21,32 +22,51 @@ pub(crate) struct CertifiedHeight {
 #[derive(Clone, Copy)]
 pub(crate) struct LoggedBatch {
     pub label: BatchLabel,
-    pub location: Location,
+    pub frame: LoggedFrame,
 }
 
 impl LoggedBatch {
-    pub(super) fn read_frame(&self, layout: &Layout) -> io::Result<EncodedBatch> {
-        let bytes = layout.read_payload(self.location, FrameKind::Batch)?;
+    pub(crate) fn read_frame(&self, layout: &Layout) -> io::Result<EncodedBatch> {
+        let bytes = layout.read_payload(self.frame.location, FrameKind::Batch)?;
         Ok(EncodedBatch { label: self.label, bytes })
     }
 }
 
 pub(crate) struct LoggedBlock {
     pub header: BlockHeader,
-    pub block: Location,
+    pub signatures: SignatureSet,
+    pub block: LoggedFrame,
+    /// `Block` before disk format 7, and then `PackedBlock`.
+    pub block_kind: FrameKind,
     pub certificate: Location,
     pub batches: Vec<LoggedBatch>,
-    /// Filled when the block is added to the open segment's index, or else by the first search.
+    /// Saves the index a read, while the replica has the block in memory.
+    pub recent_block: Weak<Block>,
     pub key_hashes: OnceLock<Box<[KeyHash]>>,
 }
 
 impl LoggedBlock {
+    /// Lists the frames of the batches and of the block.
+    pub(super) fn list_frames(&self) -> impl Iterator<Item = LoggedFrame> {
+        self.batches.iter().map(|batch| batch.frame).chain([self.block])
+    }
+
     pub(super) fn list_locations(&self) -> impl Iterator<Item = Location> {
-        self.batches.iter().map(|batch| batch.location).chain([self.block, self.certificate])
+        self.list_frames().map(|frame| frame.location).chain([self.certificate])
+    }
+
+    pub(super) fn has_shares(&self) -> bool {
+        self.batches.iter().all(|batch| batch.label.has_share())
     }
 
     pub(super) fn read_block(&self, layout: &Layout) -> io::Result<Arc<Block>> {
-        borsh::from_slice(&layout.read_payload(self.block, FrameKind::Block)?)
+        let bytes = layout.read_payload(self.block.location, self.block_kind)?;
+        if self.block_kind == FrameKind::Block {
+            return borsh::from_slice(&bytes);
+        }
+        let frames = Vec::from_iter(self.batches.iter().map(|batch| batch.frame));
+        let read_range = |file, range| layout.read_range(&layout.get_log_file_path(file), range);
+        unpack_block(bytes, || read_payloads(&frames, read_range)).map(Arc::new)
     }
 
     pub(super) fn read_certificate(&self, layout: &Layout) -> io::Result<BlockCertificate> {
@@ -62,44 +82,18 @@ impl LoggedBlock {
         batch.map(|batch| batch.read_frame(layout)).transpose()
     }
 
-    /// Reads from the log only the frames that `frames` lacks.
-    pub(super) fn read_encoded_block(
-        &self,
-        layout: &Layout,
-        frames: &mut FrameCache,
-    ) -> io::Result<EncodedBlock> {
-        let cached =
-            frames.take_frame(self.block).and_then(|frame| Some((frame.block?, frame.payload)));
-        let (block, block_bytes) = cached.unzip();
-        let mut read_payload = |location, kind| match frames.take_frame(location) {
-            Some(frame) => Ok(frame.payload),
-            None => layout.read_payload(location, kind),
-        };
-        let certificate =
-            borsh::from_slice(&read_payload(self.certificate, FrameKind::Certificate)?)?;
-        let batches = self.batches.iter().map(|&LoggedBatch { label, location }| {
-            read_payload(location, FrameKind::Batch).map(|bytes| EncodedBatch { label, bytes })
-        });
-        Ok(EncodedBlock {
-            block: block.map_or_else(|| self.read_block(layout), Ok)?,
-            block_bytes,
-            certificate,
-            batches: batches.collect::<io::Result<_>>()?,
-            requests: Vec::new(),
-        })
-    }
-
     /// Verifies the checksums of all frames, and returns the size of the batches.
     pub(super) fn verify_frames(&self, layout: &Layout) -> io::Result<u64> {
-        layout.read_payload(self.block, FrameKind::Block)?;
+        layout.read_payload(self.block.location, self.block_kind)?;
         layout.read_payload(self.certificate, FrameKind::Certificate)?;
         self.batches.iter().map(|batch| Ok(batch.read_frame(layout)?.bytes.len() as u64)).sum()
     }
 
-    pub(super) fn has_key(&self, layout: &Layout, hash: KeyHash) -> io::Result<bool> {
-        if self.key_hashes.get().is_none() {
-            _ = self.key_hashes.set(list_key_hashes(&*self.read_block(layout)?).into());
+    pub(super) fn load_key_hashes(&self, layout: &Layout) -> io::Result<&[KeyHash]> {
+        if let Some(hashes) = self.key_hashes.get() {
+            return Ok(hashes);
         }
-        Ok(self.key_hashes.get().is_some_and(|hashes| hashes.contains(&hash)))
+        let block = self.recent_block.upgrade().map_or_else(|| self.read_block(layout), Ok)?;
+        Ok(self.key_hashes.get_or_init(|| list_key_hashes(&block).into()))
     }
 }

@@ -1,7 +1,7 @@
 //! Certified blocks with their batches.
 //!
-//! A block is first stored in the log. The sealer copies each closed range of blocks into the
-//! immutable files of a *segment*. A *fragment* has the same format, and holds blocks until their
+//! A block is first stored in the log. The sealer gives each closed range of blocks the
+//! immutable files of a *segment*, which copy the blocks or link their log files. A *fragment* has the same format, and holds blocks until their
 //! segment can be sealed: those that peers supplied, and those that a snapshot removed from the log.
 
 mod access;
@@ -10,10 +10,11 @@ mod checker;
 mod copies;
 mod error;
 mod files;
-mod frame_cache;
 mod legacy;
+mod links;
 mod local;
 mod logged_block;
+mod packed_block;
 mod reader;
 mod reads;
 mod request_cache;
@@ -23,7 +24,6 @@ mod segment;
 mod skipped_batches;
 mod store;
 mod stored_block;
-mod stream;
 mod writes;
 
 pub(crate) use access::HistoryAccess;
@@ -32,10 +32,12 @@ pub(crate) use catalog::count_heights;
 pub(crate) use checker::FileChecker;
 pub use error::ReadError;
 pub(crate) use error::{HeightContext, is_transient_error};
-pub(crate) use frame_cache::CachedFrame;
 pub use legacy::LegacyHistory;
 pub(crate) use local::History;
 pub(crate) use logged_block::{CertifiedHeight, LoggedBatch, LoggedBlock};
+pub(crate) use packed_block::{
+    BlockOperations, PackedEntries, pack_block, parse_operations, split_packed_block,
+};
 pub use reader::{BlockMatches, HistoryReader, RequestSearch};
 pub(crate) use scrub::Scrubber;
 pub(crate) use sealer::Sealer;

@@ -97,7 +97,7 @@ impl History {
             }
             indexed_count += logged.key_hashes.get().map_or(logged.header.entry_count, |_| 0);
             // An unreadable block may match. The read of it reports the error.
-            if logged.has_key(&self.layout, hash).unwrap_or(true) {
+            if logged.load_key_hashes(&self.layout).map_or(true, |hashes| hashes.contains(&hash)) {
                 matches.heights.push(matches.next_height);
             }
             matches.next_height += 1;

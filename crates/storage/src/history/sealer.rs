@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 
 use wulan_types::{Height, Micros, SECOND};
 
@@ -11,10 +12,12 @@ use super::catalog::{
 use super::copies::BlockCopies;
 use super::error::ReadError;
 use super::files::{FilePair, delete_empty_directories};
+use super::links::{LinkPlan, Linker};
 use super::local::{History, ReaderCache};
 use super::logged_block::LoggedBatch;
 use super::segment::Segment;
-use super::stream::SegmentStream;
+use crate::StorageConfig;
+use crate::frame::FrameKind;
 
 /// A segment that lacks shares waits this long after the last one arrived, to be written only once.
 const SHARE_TIMEOUT: Micros = 5 * SECOND;
@@ -27,9 +30,8 @@ struct PendingSegment {
     backoff: Backoff,
 }
 
-#[derive(Default)]
 pub(crate) struct Sealer {
-    stream: SegmentStream,
+    linker: Linker,
     /// By first height.
     pending_segments: BTreeMap<Height, PendingSegment>,
     /// Files that have left the catalog, and have yet to be deleted.
@@ -64,23 +66,33 @@ fn contains_segment(heights: &HeightSet, segment: &Segment) -> bool {
 }
 
 impl Sealer {
-    /// Streams, merges or repairs at most one segment, so that snapshots and pruning get their turn
-    /// under any load. Returns whether it did. Old files are converted only
+    pub fn new(config: &StorageConfig) -> Self {
+        Self {
+            linker: Linker::new(config),
+            pending_segments: BTreeMap::new(),
+            unused_files: Vec::new(),
+            released_legacy_heights: None,
+            has_deleted_legacy_files: false,
+            flushed_height: 0,
+            pruned_watermark: 0,
+        }
+    }
+
+    /// Seals or repairs at most one segment, so that snapshots and pruning get their turn
+    /// under any load. Returns whether more work is due. Old files are converted only
     /// if `can_convert`, since they may be deleted much later.
     pub fn run_step(
         &mut self,
         history: &History,
         can_convert: bool,
         now: Micros,
-        scrub_started_at: Micros,
     ) -> io::Result<bool> {
-        self.stream.start_step(now, scrub_started_at, can_convert);
-        let has_streamed = self.commit_streamed_segment(history, Height::MAX);
+        let has_ended_segment = hash_logged_blocks(history);
         let mut catalog = history.catalog.lock();
         let selected = self.select_segment(&catalog, can_convert, now);
         catalog.merging_height = (selected.map(|(segment, _)| segment))
             .filter(|own| catalog.logged_blocks.range(own.get_heights()).next().is_some())
-            .map(|segment| segment.last_height);
+            .map(|segment| segment.first_height - 1);
         drop(catalog);
         if let Some((segment, is_readable)) = selected {
             let pending = self.pending_segments.entry(segment.first_height).or_default();
@@ -94,24 +106,7 @@ impl Sealer {
                 self.pending_segments.remove(&segment.first_height);
             }
         }
-        self.delete_unused_files(history).map(|()| has_streamed || selected.is_some())
-    }
-
-    /// Returns whether the stream has completed a segment up to `max_height`.
-    fn commit_streamed_segment(&mut self, history: &History, max_height: Height) -> bool {
-        let Some((segment, writer)) = self.stream.complete_segment(history, max_height) else {
-            return false;
-        };
-        let sources = history.catalog.lock().list_unsealed_sources(&segment.get_heights());
-        match history.commit_files(history.create_pair(segment.get_heights(), false), writer) {
-            Ok(()) => {
-                wulan_types::mark_coverage("segment_is_streamed", true);
-                self.pending_segments.remove(&segment.first_height);
-                self.release_sources(history, segment, sources);
-            }
-            Err(error) => tracing::warn!(?segment, %error, "cannot commit the open segment"),
-        }
-        true
+        self.delete_unused_files(history).map(|()| has_ended_segment || selected.is_some())
     }
 
     fn release_sources(&mut self, history: &History, segment: Segment, sources: Vec<Source>) {
@@ -129,9 +124,8 @@ impl Sealer {
     ) -> Option<(Segment, bool)> {
         let mut coverage = None;
         list_unfinished_segments(catalog, can_convert).find_map(|segment| {
-            // The stream is yet to reach it.
-            let unstreamed = segment.first_height.max(catalog.streamed_height + 1)..;
-            let next_logged = catalog.logged_blocks.range(unstreamed).next();
+            let unhashed = segment.first_height.max(catalog.hashed_height + 1)..;
+            let next_logged = catalog.logged_blocks.range(unhashed).next();
             if next_logged.is_some_and(|(&height, _)| height <= segment.last_height) {
                 return None;
             }
@@ -166,17 +160,29 @@ impl Sealer {
                 && !history.catalog.lock().defects.contains_key(&Source::Files(pair))
         });
         if !is_complete {
-            let cache = ReaderCache::create_for_scan();
-            let blocks = heights.clone().map(|height| {
-                BlockCopies::new(history, &cache, height)
-                    .read_encoded_block()
-                    .map_err(io::Error::other)
-            });
-            history.write_files(heights.clone(), false, blocks)?;
+            let pair = history.create_pair(heights, false);
+            if self.link_blocks(history, pair).is_none() {
+                history.merge_blocks(pair, &LinkPlan::default())?;
+            }
             history.reader_cache.close_readers(|&pair| Some(pair) == sealed);
         }
         self.release_sources(history, segment, sources);
         Ok(())
+    }
+
+    /// Writes `pair` with links to log files. Returns `None` if its blocks must be copied instead.
+    fn link_blocks(&self, history: &History, pair: FilePair) -> Option<LinkPlan> {
+        let plan = Some(self.linker.create_plan(history, pair)).filter(|plan| !plan.is_empty())?;
+        if let Err(error) = history.merge_blocks(pair, &plan) {
+            tracing::warn!(?pair, %error, "cannot link the log files, so the blocks are copied");
+            // The copy of a segment replaces what this attempt has left.
+            if pair.is_fragment {
+                pair.delete_files(&history.layout).ok();
+            }
+            return None;
+        }
+        wulan_types::mark_coverage("segment_links_log_files", !pair.is_fragment);
+        Some(plan)
     }
 
     /// Makes the log dispensable up to the snapshot at `height`, whose predecessor has
@@ -188,7 +194,6 @@ impl Sealer {
         height: Height,
         skipped_batches: Vec<LoggedBatch>,
     ) -> io::Result<()> {
-        while self.commit_streamed_segment(history, height) {}
         let catalog = history.catalog.lock();
         let gaps = catalog.list_gaps();
         let heights = previous_height.min(height - 1) + 1..=height;
@@ -208,6 +213,13 @@ impl Sealer {
             match self.seal_segment(history, segment) {
                 Ok(()) => _ = self.pending_segments.remove(&segment.first_height),
                 Err(error) => tracing::error!(?segment, %error, "cannot seal a segment"),
+            }
+        }
+        for run in list_unsealed_heights(history, Source::Log, &(0..=height)) {
+            let fragment = history.create_pair(run.clone(), true);
+            if let Some(plan) = self.link_blocks(history, fragment) {
+                self.linker.add_fragment(fragment, plan);
+                history.catalog.lock().release_heights(Source::Log, run);
             }
         }
         move_to_fragments(history, Source::Log, 0..=height)?;
@@ -234,6 +246,7 @@ impl Sealer {
     fn delete_unused_files(&mut self, history: &History) -> io::Result<()> {
         while let Some(pair) = self.unused_files.last() {
             history.reader_cache.close_readers(|own| own == pair);
+            self.linker.remove_fragment(*pair);
             pair.delete_files(&history.layout)?;
             self.unused_files.pop();
         }
@@ -267,22 +280,54 @@ fn has_legacy_blocks(catalog: &Catalog, segment: &Segment) -> bool {
     })
 }
 
+/// Hashes the keys of the logged blocks up to the end of one segment, while the blocks are in
+/// memory. All members close a segment at once, so that work must not wait for it. Returns whether
+/// it has reached such an end.
+fn hash_logged_blocks(history: &History) -> bool {
+    loop {
+        let mut catalog = history.catalog.lock();
+        let next = catalog.logged_blocks.range(catalog.hashed_height + 1..).next();
+        let Some((&height, logged)) = next.filter(|next| *next.0 <= catalog.segmented_height)
+        else {
+            return false;
+        };
+        let (logged, ends_segment) =
+            (logged.clone(), catalog.required_segments.contains_key(&height));
+        catalog.hashed_height = height;
+        drop(catalog);
+        if logged.block_kind == FrameKind::PackedBlock {
+            // Sealing reads the block again, and reports an error.
+            logged.load_key_hashes(&history.layout).ok();
+        }
+        if ends_segment {
+            return true;
+        }
+    }
+}
+
+fn list_unsealed_heights(
+    history: &History,
+    source: Source,
+    bounds: &RangeInclusive<Height>,
+) -> HeightSet {
+    let catalog = history.catalog.lock();
+    catalog.unsealed_heights.get(&source).map(|own| clip_heights(own, bounds)).unwrap_or_default()
+}
+
 /// Moves the readable blocks of `source` within `bounds` to fragments.
 fn move_to_fragments(
     history: &History,
     source: Source,
-    bounds: std::ops::RangeInclusive<Height>,
+    bounds: RangeInclusive<Height>,
 ) -> io::Result<()> {
-    let heights =
-        history.catalog.lock().unsealed_heights.get(&source).map(|own| clip_heights(own, &bounds));
+    let heights = list_unsealed_heights(history, source, &bounds);
     let cache = ReaderCache::create_for_scan();
-    let blocks =
-        heights.into_iter().flatten().flatten().filter_map(|height| {
-            match BlockCopies::new(history, &cache, height).read_encoded_block() {
-                Err(error @ ReadError::Unavailable { .. }) => Some(Err(io::Error::other(error))),
-                result => result.ok().map(Ok),
-            }
-        });
+    let blocks = heights.into_iter().flatten().filter_map(|height| {
+        match BlockCopies::new(history, &cache, height).read_encoded_block() {
+            Err(error @ ReadError::Unavailable { .. }) => Some(Err(io::Error::other(error))),
+            result => result.ok().map(Ok),
+        }
+    });
     history.write_fragments(blocks, |heights| {
         history.catalog.lock().release_heights(source, heights);
     })

@@ -139,8 +139,6 @@ impl EncodedBatch {
 /// A [`StoredBlock`] whose batches are not decoded.
 pub(crate) struct EncodedBlock {
     pub block: Arc<Block>,
-    /// The encoding of `block`, if it is known.
-    pub block_bytes: Option<Bytes>,
     pub certificate: BlockCertificate,
     pub batches: Vec<EncodedBatch>,
     pub requests: Vec<Request>,
@@ -153,7 +151,7 @@ impl EncodedBlock {
             Arc::make_mut(&mut block).decision = BlockDecision::Absent;
         }
         let batches = batches.iter().map(|batch| EncodedBatch::new(batch, member)).collect();
-        Self { block, block_bytes: None, certificate, batches, requests }
+        Self { block, certificate, batches, requests }
     }
 
     pub fn estimate_bytes(&self) -> usize {

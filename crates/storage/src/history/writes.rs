@@ -9,29 +9,37 @@ use wulan_types::{Digest, Height, Micros, Request, Signable};
 use super::catalog::{Backoff, Source, clip_heights};
 use super::copies::BlockCopies;
 use super::files::FilePair;
+use super::links::LinkPlan;
 use super::local::{History, ReaderCache};
 use super::reader::HistoryReader;
 use super::segment::{Segment, SegmentFile, SegmentWriter};
 use super::stored_block::{EncodedBlock, StoredBlock, VerificationDepth};
-use super::stream::FileWriter;
 use crate::error::create_data_error;
+use crate::file_system::AtomicFile;
 
 /// Bounds the memory for a fragment, whose name needs its last height before it is written.
 const MAX_FRAGMENT_BYTES: usize = 32 * 1024 * 1024;
 
 impl History {
-    /// Durably writes `blocks`, which have `heights`, and makes them readable.
-    pub(super) fn write_files(
-        &self,
-        heights: RangeInclusive<Height>,
-        is_fragment: bool,
-        blocks: impl Iterator<Item = io::Result<EncodedBlock>>,
-    ) -> io::Result<()> {
-        let pair = self.create_pair(heights, is_fragment);
-        let mut writer = self.create_writer(pair)?;
-        for block in blocks {
-            writer.append_encoded_block(block?)?;
+    /// Durably writes a segment or a fragment of stored blocks, and makes it readable. It copies
+    /// the best form of each block that `plan` lacks.
+    pub(super) fn merge_blocks(&self, pair: FilePair, plan: &LinkPlan) -> io::Result<()> {
+        let (mut writer, cache) = (self.create_writer(pair)?, ReaderCache::create_for_scan());
+        for height in pair.get_heights() {
+            match plan.find_block(height) {
+                Some(logged) => {
+                    writer.append_logged_block(logged, logged.load_key_hashes(&self.layout)?)?
+                }
+                None => {
+                    let block = BlockCopies::new(self, &cache, height).read_encoded_block();
+                    writer.append_encoded_block(block.map_err(io::Error::other)?)?
+                }
+            }
+            if let Some(merging_height) = &mut self.catalog.lock().merging_height {
+                *merging_height = height.max(*merging_height);
+            }
         }
+        plan.create_links(&self.layout, pair)?;
         self.commit_files(pair, writer)
     }
 
@@ -45,8 +53,7 @@ impl History {
         FilePair { is_fragment, first_height, last_height, sequence }
     }
 
-    /// `pair` names the temporary files.
-    pub(super) fn create_writer(&self, pair: FilePair) -> io::Result<FileWriter> {
+    fn create_writer(&self, pair: FilePair) -> io::Result<SegmentWriter<AtomicFile>> {
         Ok(SegmentWriter::new(
             self.cluster_id,
             self.member,
@@ -56,9 +63,10 @@ impl History {
     }
 
     /// Durably names the files of `writer` after `pair`, and makes them readable.
-    pub(super) fn commit_files(&self, pair: FilePair, writer: FileWriter) -> io::Result<()> {
+    fn commit_files(&self, pair: FilePair, writer: SegmentWriter<AtomicFile>) -> io::Result<()> {
         let last_height = pair.last_height;
-        let missing_shares = writer.missing_shares.clone();
+        let (missing_shares, ranges) = (writer.missing_shares.clone(), writer.get_linked_ranges());
+        let has_links = !ranges.is_empty();
         let (description, blocks_file, share_file) = writer.finish()?;
         let expected_id = self.catalog.lock().get_expected_segment(pair).id;
         if let Some(expected_id) = expected_id.filter(|&id| id != description.id) {
@@ -67,17 +75,22 @@ impl History {
                 description.id
             )));
         }
-        let lengths = [blocks_file.get_length(), share_file.get_length()];
+        let lengths = [blocks_file.get_length(), share_file.get_length(), ranges.count_bytes()];
         pair.commit_files(&self.layout, blocks_file, share_file)?;
         self.layout.file_system.remove_file(&pair.get_damage_marker_path(&self.layout)).ok();
         let mut catalog = self.catalog.lock();
         catalog.add_files(pair);
         catalog.set_lengths(pair, lengths);
+        catalog.set_linked_ranges(pair, ranges);
         catalog
             .update_defects(Source::Files(pair), |defects| defects.missing_shares = missing_shares);
         let heights = pair.get_heights();
         let is_conversion = catalog.list_unsealed_sources(&heights).contains(&Source::Legacy);
         drop(catalog);
+        // Those of the files that a repair has replaced. After a failure, they go with the pair.
+        if !has_links {
+            pair.delete_links(&self.layout).ok();
+        }
         // The old copy is deleted next, and may be the only one of its requests.
         if is_conversion && !self.verify_files(pair) {
             return Err(create_data_error(format!(
@@ -105,7 +118,10 @@ impl History {
                 if (next.block.header.height, next.block.header.parent) == (height + 1, digest));
             if !has_child || byte_count >= MAX_FRAGMENT_BYTES {
                 let heights = height + 1 - chain.len() as u64..=height;
-                self.write_files(heights.clone(), true, chain.drain(..).map(Ok))?;
+                let pair = self.create_pair(heights.clone(), true);
+                let mut writer = self.create_writer(pair)?;
+                chain.drain(..).try_for_each(|block| writer.append_encoded_block(block))?;
+                self.commit_files(pair, writer)?;
                 on_written(heights);
                 byte_count = 0;
             }

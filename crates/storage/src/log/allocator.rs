@@ -53,7 +53,14 @@ impl Allocator {
         let (file_system, path) =
             (&self.layout.file_system, self.layout.get_log_file_path(file_id));
         self.layout.create_parents(&path)?;
-        let recycled_path = self.recycled_paths.lock().pop();
+        let mut recycled_path = self.recycled_paths.lock().pop();
+        // A segment may have linked the file just before it was recycled.
+        let is_linked = |path: &mut PathBuf| {
+            file_system.get_metadata(path).is_ok_and(|metadata| metadata.link_count > 1)
+        };
+        if let Some(path) = recycled_path.take_if(is_linked) {
+            file_system.remove_file(&path)?;
+        }
         let result =
             recycled_path.map(|source| allow_missing(file_system.rename_file(&source, &path)));
         if result.transpose()?.flatten().is_none() {
@@ -132,7 +139,7 @@ impl Allocator {
         let (file_system, path) =
             (&self.layout.file_system, self.layout.get_log_file_path(file_id));
         let metadata = file_system.get_metadata(&path)?;
-        // Overwriting a file with another link would destroy a backup.
+        // Overwriting a file with another link would destroy a segment or a backup.
         let is_reusable = metadata.length >= self.config.log_file_bytes && metadata.link_count == 1;
         let is_needed = (self.recycled_paths.lock().len() as u64) * self.config.log_file_bytes
             < MAX_RECYCLED_BYTES;

@@ -11,7 +11,7 @@ use crate::frame::{FrameHeader, FrameKind, HEADER_BYTES, Marker};
 use crate::layout::{Layout, LogFileId};
 
 pub(crate) struct ScannedFrame {
-    pub kind: FrameKind,
+    pub header: FrameHeader,
     pub range: Range<usize>,
 }
 
@@ -76,7 +76,7 @@ impl LogFileScan {
     fn scan_bytes(bytes: Vec<u8>, marker: Marker, unreadable_end: Option<usize>) -> Self {
         let (mut frames, mut synced_offset) = find_frames(&bytes, marker);
         // An unreadable sector may hold synced frames, unless it follows the seal.
-        let seal = frames.last().filter(|frame| frame.kind == FrameKind::Seal);
+        let seal = frames.last().filter(|frame| frame.header.kind == FrameKind::Seal);
         if let Some(end) = unreadable_end {
             synced_offset = synced_offset.max(seal.map_or(end, |seal| seal.range.start));
         }
@@ -103,7 +103,7 @@ impl LogFileScan {
     }
 
     pub fn is_sealed(&self) -> bool {
-        self.frames.last().is_some_and(|frame| frame.kind == FrameKind::Seal)
+        self.frames.last().is_some_and(|frame| frame.header.kind == FrameKind::Seal)
     }
 
     pub fn get_payload(&self, frame: &ScannedFrame) -> &[u8] {
@@ -127,7 +127,7 @@ fn find_frames(bytes: &[u8], marker: Marker) -> (Vec<ScannedFrame>, usize) {
             .get(start + HEADER_BYTES..end)
             .is_some_and(|payload| header.verify_payload(payload))
         {
-            frames.push(ScannedFrame { kind: header.kind, range: start..end });
+            frames.push(ScannedFrame { header, range: start..end });
             offset = end;
         }
     }

@@ -38,7 +38,7 @@ pub(crate) fn scan_certified_heights(
             scan.damaged_ranges.iter().filter(|own| Location { file, offset: own.end } > start);
         losses.extend(damaged.map(|offsets| Location { file, offset: offsets.start }));
         for frame in &scan.frames {
-            let record = decode_for_tracker(frame.kind, scan.get_payload(frame));
+            let record = decode_for_tracker(frame.header.kind, scan.get_payload(frame));
             let record = match record.with_path(&layout.get_log_file_path(file)) {
                 Ok(record) => record,
                 Err(error) => {
@@ -46,7 +46,9 @@ pub(crate) fn scan_certified_heights(
                 }
             };
             let location = Location { file, offset: frame.range.start as u64 };
-            heights.extend(record.and_then(|record| tracker.track_record(&record, location)));
+            heights.extend(
+                record.and_then(|record| tracker.track_record(&record, location, &frame.header)),
+            );
         }
         for (file, offset) in chain.add_file(file, scan.end_offset, scan.is_sealed()) {
             // The replica may have ended that file since it was read.
@@ -66,10 +68,10 @@ pub(crate) fn scan_certified_heights(
     Ok((select_unflushed(heights, manifest), describe_loss(layout, &losses)))
 }
 
-/// The tracker needs only a batch's label, and decoding its requests would hash them all.
+/// The tracker needs neither a block's entries nor a batch's requests, whose decoding hashes them.
 fn decode_for_tracker(kind: FrameKind, payload: &[u8]) -> io::Result<Option<Record>> {
     if kind != FrameKind::Batch {
-        return decode_record(kind, payload);
+        return Ok(decode_record(kind, payload)?.map(|decoded| decoded.record));
     }
     let batch = Batch::parse_preamble(Bytes::copy_from_slice(payload));
     Ok(Some(Record::Batch(batch.map_err(|error| create_data_error(error.0))?.into())))

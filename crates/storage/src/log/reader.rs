@@ -8,12 +8,13 @@ use std::sync::mpsc::sync_channel;
 use std::{io, thread};
 
 use rayon::prelude::*;
-use wulan_types::{Record, SnapshotManifest};
+use wulan_types::SnapshotManifest;
 
 use super::file_scan::{LogFileScan, ScannedFrame};
-use super::records::decode_record;
+use super::records::{DecodedRecord, decode_record};
 use crate::error::{PathContext, create_data_error};
 use crate::file_system::OpenMode;
+use crate::frame::FrameHeader;
 use crate::layout::{Layout, LogFileId};
 
 /// One file is replayed while the next is read.
@@ -26,7 +27,8 @@ const QUEUED_GROUP_COUNT: usize = 2;
 pub(crate) enum LogItem {
     Record {
         offset: u64,
-        record: Box<Record>,
+        header: FrameHeader,
+        decoded: Box<DecodedRecord>,
     },
     /// The synced records at these offsets are lost, for this cause.
     Damage(Range<u64>, String),
@@ -50,7 +52,7 @@ pub(crate) fn read_log(
     layout: &Layout,
     file_ids: Range<LogFileId>,
     snapshot: Option<&SnapshotManifest>,
-    mut visit: impl FnMut(LogFileId, LogItem),
+    mut visit: impl FnMut(LogFileId, LogItem) -> io::Result<()>,
 ) -> io::Result<()> {
     let thread_count = layout.file_system.get_max_thread_count().min(MAX_DECODER_COUNT);
     let create_pool = || rayon::ThreadPoolBuilder::new().num_threads(thread_count).build();
@@ -60,8 +62,7 @@ pub(crate) fn read_log(
         let mut buffer = Vec::new();
         return file_ids.into_iter().try_for_each(|file_id| {
             reader.send_file(file_id, &mut buffer, |items| {
-                items.into_iter().for_each(|item| visit(file_id, item));
-                Ok(())
+                items.into_iter().try_for_each(|item| visit(file_id, item))
             })
         });
     }
@@ -83,7 +84,7 @@ pub(crate) fn read_log(
         });
         for (file_id, receiver) in file_ids.zip(receivers.iter().cycle()) {
             while let Some(group) = receiver.recv().map_err(io::Error::other)? {
-                group?.into_iter().for_each(|item| visit(file_id, item));
+                group?.into_iter().try_for_each(|item| visit(file_id, item))?;
             }
         }
         Ok(())
@@ -145,10 +146,11 @@ impl LogReader<'_> {
         scan: &LogFileScan,
         frame: &ScannedFrame,
     ) -> io::Result<Option<LogItem>> {
-        let offset = frame.range.start as u64;
-        let record = decode_record(frame.kind, scan.get_payload(frame))?;
-        Ok(record
-            .filter(|record| self.snapshot.is_none_or(|snapshot| record.is_needed_after(snapshot)))
-            .map(|record| LogItem::Record { offset, record: record.into() }))
+        let (offset, header) = (frame.range.start as u64, frame.header);
+        let is_needed = |decoded: &DecodedRecord| {
+            self.snapshot.is_none_or(|snapshot| decoded.record.is_needed_after(snapshot))
+        };
+        let decoded = decode_record(header.kind, scan.get_payload(frame))?.filter(is_needed);
+        Ok(decoded.map(|decoded| LogItem::Record { offset, header, decoded: decoded.into() }))
     }
 }

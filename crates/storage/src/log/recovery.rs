@@ -13,6 +13,7 @@ use super::file_chain::LogFileChain;
 use super::file_writer::LogFileWriter;
 use super::marker::{LogProgress, MarkerFile};
 use super::reader::{LogItem, read_log};
+use super::records::DecodedRecord;
 use super::tracker::Tracker;
 use super::writer::{LogOpener, LogWriter};
 use super::{Log, SteppedLog};
@@ -21,6 +22,7 @@ use crate::file_system::{
     FileSystem, OpenMode, OsFileSystem, RetryingFileSystem, restrict_permissions,
 };
 use crate::frame::{FrameGroup, FrameKind};
+use crate::history::is_transient_error;
 use crate::layout::{Layout, Location, LogFileId};
 use crate::log_damage::LogDamage;
 use crate::manifest::ManifestFile;
@@ -207,23 +209,44 @@ impl Recovery {
         let file_ids = self.replay_file..replay.next_file;
         let snapshot = self.snapshot.as_ref().map(|snapshot| &snapshot.manifest);
         read_log(layout, file_ids, snapshot, |file_id, item| match item {
-            LogItem::Damage(offsets, cause) => replay.report_damage(file_id, offsets, &cause),
+            LogItem::Damage(offsets, cause) => {
+                self.storage.history.report_log_damage(file_id);
+                replay.report_damage(file_id, offsets, &cause);
+                Ok(())
+            }
             LogItem::End { offset, is_sealed, unsynced_bytes } => {
                 if offset > 0 {
                     replay.last_group = Some((file_id, offset, unsynced_bytes));
                 }
-                replay.end_file(file_id, offset, is_sealed)
+                replay.end_file(file_id, offset, is_sealed);
+                Ok(())
             }
-            LogItem::Record { offset, record } => {
+            LogItem::Record { offset, header, decoded } => {
+                let DecodedRecord { mut record, packed_entries } = *decoded;
                 let location = Location { file: file_id, offset };
-                self.storage
-                    .history
-                    .publish_heights(replay.tracker.track_record(&record, location));
-                if matches!(*record, Record::RejoinState { is_rejoining: true }) {
+                let mut result = Ok(());
+                if let (Record::Block(block), Some(packed)) = (&mut record, packed_entries) {
+                    result = (packed
+                        .unpack_entries(|| replay.tracker.load_operations(block, layout)))
+                    .map(|entries| Arc::make_mut(block).entries = entries);
+                }
+                let certified = replay.tracker.track_record(&record, location, &header);
+                self.storage.history.publish_heights(certified);
+                if matches!(record, Record::RejoinState { is_rejoining: true }) {
                     replay.rejoin_file = Some(file_id);
                 }
-                replay.summary.record_count += 1;
-                visit(*record);
+                match result {
+                    Ok(()) => {
+                        replay.summary.record_count += 1;
+                        visit(record);
+                    }
+                    Err(error) if is_transient_error(&error) => return Err(error),
+                    Err(error) => {
+                        let offsets = offset..offset + header.get_frame_length() as u64;
+                        replay.report_damage(file_id, offsets, &error.to_string());
+                    }
+                }
+                Ok(())
             }
         })?;
         if replay.chain.lacks_last_file() && (last_file.is_some() || self.snapshot.is_some()) {

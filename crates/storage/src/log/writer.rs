@@ -14,7 +14,7 @@ use super::records::encode_record;
 use super::tracker::{Checkpoint, Tracker};
 use crate::Storage;
 use crate::frame::FrameKind;
-use crate::history::{CachedFrame, CertifiedHeight};
+use crate::history::CertifiedHeight;
 use crate::layout::Location;
 
 /// Bounds the time for which a backlog delays the first acknowledgement.
@@ -45,8 +45,6 @@ pub(super) struct LogWriter {
     active: LogFileWriter,
     /// Certificates in the unwritten group.
     certified_heights: Vec<CertifiedHeight>,
-    /// What the sealer needs of that group.
-    history_frames: Vec<CachedFrame>,
     appended_count: u64,
     pub sync_urgency: Option<SyncUrgency>,
     /// Whether no frame reports the last sync yet.
@@ -72,7 +70,6 @@ impl LogWriter {
             tracker,
             active,
             certified_heights: Vec::new(),
-            history_frames: Vec::new(),
             appended_count: 0,
             sync_urgency: None,
             needs_sync_point: false,
@@ -80,6 +77,7 @@ impl LogWriter {
             defers_rejoin,
             has_deferred_rejoin: false,
         };
+        writer.storage.history.set_synced_location(writer.get_end_location());
         writer.repeat_rejoin_state().map(|()| writer)
     }
 
@@ -171,20 +169,25 @@ impl LogWriter {
             && let Some(record) = block.decision.get_record()
         {
             let version = record.decision.configuration.rules_version;
-            self.storage.manifest.require_rules_version(version)?;
+            self.storage.require_rules_version(version)?;
         }
         if matches!(record, Record::RejoinState { is_rejoining: true }) {
             self.storage.has_logged_rejoin.store(true, Relaxed);
         }
-        let (kind, payload) = encode_record(record);
-        let offset = self.active.group.push_frame(kind, payload.clone())?;
-        let location = Location { file: self.active.file_id, offset };
-        if matches!(kind, FrameKind::Batch | FrameKind::Block | FrameKind::Certificate) {
-            let block = if let Record::Block(block) = record { Some(block.clone()) } else { None };
-            self.history_frames.push(CachedFrame { location, payload, block });
-        }
-        self.certified_heights.extend(self.tracker.track_record(record, location));
+        let (kind, payload) = match record {
+            Record::Block(block) if self.storage.manifest.permits_packed_blocks() => {
+                (FrameKind::PackedBlock, self.tracker.pack_block(block).into())
+            }
+            _ => encode_record(record),
+        };
+        let location = self.get_end_location();
+        let header = self.active.group.push_frame(kind, payload)?;
+        self.certified_heights.extend(self.tracker.track_record(record, location, &header));
         Ok(())
+    }
+
+    fn get_end_location(&self) -> Location {
+        Location { file: self.active.file_id, offset: self.active.group.end_offset }
     }
 
     /// Reports the last sync, so that recovery can tell damage to that group from a torn write.
@@ -198,7 +201,6 @@ impl LogWriter {
     pub fn write_group(&mut self, observer: &mut impl LogObserver) -> io::Result<()> {
         observer.on_write_started();
         self.active.write_group()?;
-        self.storage.history.frame_queue.lock().add_frames(self.history_frames.drain(..));
         if let Some(height) = self.certified_heights.iter().map(|own| own.height).max() {
             self.storage.history.publish_heights(self.certified_heights.drain(..));
             self.storage.log_queue.record_published(height);
@@ -216,6 +218,7 @@ impl LogWriter {
         self.active.sync_data()?;
         (self.sync_urgency, self.needs_sync_point) = (None, true);
         observer.on_synced(self.appended_count);
+        self.storage.history.set_synced_location(self.get_end_location());
         *self.storage.log_queue.synced_progress.lock() = self.tracker.progress;
         if let Some(successor) = successor {
             self.storage.allocator.set_active_file(successor.file_id);
@@ -250,8 +253,7 @@ impl LogWriter {
     ) -> io::Result<Checkpoint> {
         self.write_deferred_rejoin(|progress| progress.merge_progress(snapshot.into()))?;
         // Damage before the replay position is ignored, so a durable `RejoinState` must follow it.
-        let end_position =
-            Location { file: self.active.file_id, offset: self.active.group.end_offset };
+        let end_position = self.get_end_location();
         self.repeat_rejoin_state()?;
         self.sync_group(observer)?;
         Ok(self.tracker.apply_snapshot(snapshot, end_position))

@@ -1,7 +1,7 @@
 //! Torn tails, which lose nothing that was synced, against damage, which does.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use tempfile::{TempDir, tempdir};
 use wulan_storage::{Recovery, StorageConfig, StorageError};
@@ -30,10 +30,14 @@ pub struct UnsyncedLog {
 
 impl UnsyncedLog {
     pub fn new(remittance_bytes: usize) -> Self {
+        Self::create_with(Harness::open, remittance_bytes)
+    }
+
+    fn create_with(open: fn(&Path, &StorageConfig) -> Harness, remittance_bytes: usize) -> Self {
         // Thousands of recoveries, each with its syncs, are too slow on a busy disk.
         let directory = tempfile::tempdir_in("/dev/shm").or_else(|_| tempdir()).unwrap();
         let chain = Chain::new(remittance_bytes);
-        let mut harness = Harness::open(directory.path(), &StorageConfig::default());
+        let mut harness = open(directory.path(), &StorageConfig::default());
         let mut records = chain.create_records(1..=1);
         let synced_count = records.len();
         harness.append_and_sync(records.clone());
@@ -109,14 +113,26 @@ fn any_subset_of_unsynced_pages_is_a_torn_tail_that_never_reappears() {
 
 #[test]
 fn a_flip_at_every_synced_offset_is_damage_and_loses_at_most_one_record() {
-    let log = UnsyncedLog::new(0);
+    flip_each_synced_byte(&UnsyncedLog::create_with(Harness::open_format_6, 0), false);
+}
+
+#[test]
+fn a_flip_at_every_synced_offset_loses_at_most_one_record_and_the_packed_block_that_needs_it() {
+    flip_each_synced_byte(&UnsyncedLog::new(0), true);
+}
+
+fn flip_each_synced_byte(log: &UnsyncedLog, is_packed: bool) {
     for offset in 0..log.synced_length {
         let mut bytes = log.bytes.clone();
         bytes[offset] ^= 1 << (offset % 8);
         fs::write(&log.file_path, bytes).unwrap();
         let recovered = recover_directory(log.directory.path());
         assert!(recovered.is_damaged, "offset {offset}");
-        assert!(recovered.records.len() + 1 >= log.records.len(), "offset {offset}");
+        let lost =
+            Vec::from_iter(log.records.iter().filter(|own| !recovered.records.contains(own)));
+        let is_block_of_batch =
+            is_packed && matches!(lost[..], [Record::Batch(_), Record::Block(_)]);
+        assert!(lost.len() <= 1 || is_block_of_batch, "offset {offset}");
         assert!(
             recovered.records.iter().all(|record| log.records.contains(record)),
             "offset {offset}"

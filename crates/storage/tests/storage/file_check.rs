@@ -97,7 +97,7 @@ fn a_deleted_log_file_after_the_latest_snapshot_makes_its_blocks_damaged() {
 #[test]
 fn a_truncation_of_the_active_log_file_stops_the_log_and_the_next_start_finds_the_loss() {
     let (directory, chain, config) = (tempdir().unwrap(), Chain::new(200), create_config(1 << 20));
-    let mut harness = Harness::open(directory.path(), &config);
+    let mut harness = Harness::open_format_6(directory.path(), &config);
     harness.append_blocks(&chain, 1..=50);
     harness.commit_snapshot(40);
     damage_file(&find_files(directory.path(), "log")[0], |_| Some(4096));

@@ -12,7 +12,7 @@ use wulan_storage::history::{HistoryReader, HistoryStore, ReadError};
 use wulan_storage::{
     HistoryDirectory, Log, Recovery, SnapshotStore, Storage, StorageConfig, StorageError,
 };
-use wulan_types::{Chunk, Height, Record};
+use wulan_types::{Chunk, Height, LATEST_RULES_VERSION, Record, RulesVersion};
 
 use crate::chain::{CLUSTER_ID, Chain, SEGMENT_HEIGHTS, create_chunks, create_snapshot};
 
@@ -61,10 +61,20 @@ impl Harness {
         Self::start_log(open_directory(directory, config))
     }
 
-    pub fn start_log(mut recovery: Recovery) -> Self {
+    /// Opens a directory whose rules keep whole blocks in the log, and copies in the segments.
+    pub fn open_format_6(directory: &Path, config: &StorageConfig) -> Self {
+        Self::start_with_rules(open_directory(directory, config), 6)
+    }
+
+    pub fn start_log(recovery: Recovery) -> Self {
+        Self::start_with_rules(recovery, LATEST_RULES_VERSION)
+    }
+
+    fn start_with_rules(mut recovery: Recovery, rules_version: RulesVersion) -> Self {
         let recovered = replay_records(&mut recovery);
         let (sender, synced_counts) = mpsc::channel();
         let store = recovery.get_store();
+        store.require_rules_version(rules_version).unwrap();
         let log = recovery.start_log(Box::new(move |result| drop(sender.send(result)))).unwrap();
         Self { log, store, recovered, synced_counts, appended_count: 0 }
     }

@@ -44,7 +44,7 @@ fn a_fetched_snapshot_leaves_a_gap_that_survives_restarts_until_it_is_filled() {
 fn a_segment_has_the_same_blocks_file_whatever_its_sources_and_its_forms() {
     let (directory, chain) = (tempdir().unwrap(), Chain::create_coded(300));
     let fetched = SteppedStorage::create_sealed(&chain, 50);
-    let mut harness = Harness::open(directory.path(), &create_config(65536));
+    let mut harness = Harness::open_format_6(directory.path(), &create_config(65536));
     harness.append_blocks(&chain, 1..=20);
     harness.commit_snapshot(20);
     (21..=50)

@@ -17,7 +17,7 @@ fn get_health(store: &Storage) -> HistoryHealth {
 fn finds_damage_in_segments_fragments_and_the_log_without_a_read() {
     let (directory, chain) = (tempdir().unwrap(), Chain::new(50));
     let config = StorageConfig { scrub_period_s: 1, direct_io: false, ..create_config(8192) };
-    let mut harness = Harness::open(directory.path(), &config);
+    let mut harness = Harness::open_format_6(directory.path(), &config);
     harness.append_with_snapshots(&chain, 1..=80);
     harness.commit_snapshot(60);
     let pass_count = get_health(&harness.store).scrub_pass_count;

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use wulan_storage::file_system::{Damage, FileSystem, SimulatedFileSystem};
 use wulan_storage::history::{HistoryReader, HistoryStore};
 use wulan_storage::{Recovery, SnapshotStore, SteppedLog, Storage, StorageConfig, StorageError};
-use wulan_types::{Chunk, Digest, Height, Record, ReplicaId, SECOND};
+use wulan_types::{
+    Chunk, Digest, Height, LATEST_RULES_VERSION, Record, ReplicaId, RulesVersion, SECOND,
+};
 
 use crate::chain::{CLUSTER_ID, Chain, SEGMENT_HEIGHTS, TestBlock, create_chunks, create_snapshot};
 use crate::harness::create_config;
@@ -88,19 +90,30 @@ impl Process {
 
 #[test]
 fn no_synced_block_is_lost_wherever_the_process_or_the_power_fails() {
-    let chain = Chain::new(0);
+    crash_at_each_change(&Chain::new(0), 6, false);
+}
+
+#[test]
+fn no_linked_block_is_lost_wherever_the_process_or_the_power_fails() {
+    crash_at_each_change(&Chain::new(300), LATEST_RULES_VERSION, true);
+}
+
+fn crash_at_each_change(chain: &Chain, rules_version: RulesVersion, has_links: bool) {
     let blocks = Vec::from_iter((1..=LAST_HEIGHT).map(|height| chain.create_block(height)));
     for change_count in 0.. {
         let (disk, mut synced_height) = (create_disk(change_count as u64), 0);
         disk.halt_after_changes(change_count, Path::new("/"));
         let result = Process::start(&disk).and_then(|mut process| {
-            Ok(process.append_blocks(&chain, &blocks, &mut synced_height)?)
+            process.store.require_rules_version(rules_version)?;
+            Ok(process.append_blocks(chain, &blocks, &mut synced_height)?)
         });
         if !disk.is_halted() {
             assert!(
                 result.is_ok() && change_count > 200,
                 "{result:?} after {change_count} changes"
             );
+            let paths = disk.list_files(Path::new("/data/segments"));
+            assert_eq!(paths.iter().any(|path| path.extension().unwrap() == "link"), has_links);
             return;
         }
         // After a process crash, the next process builds on changes that are not durable yet.
@@ -109,7 +122,7 @@ fn no_synced_block_is_lost_wherever_the_process_or_the_power_fails() {
             if is_restarted {
                 let end = (synced_height as usize + 20).min(blocks.len());
                 let mut process = Process::start(&disk).unwrap();
-                process.append_blocks(&chain, &blocks[..end], &mut synced_height).unwrap();
+                process.append_blocks(chain, &blocks[..end], &mut synced_height).unwrap();
             }
             disk.lose_power(loss_probability);
             let Process { store, is_damaged, mut log } = Process::start(&disk).unwrap();

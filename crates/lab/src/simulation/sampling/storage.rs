@@ -19,6 +19,8 @@ impl PlanSampler {
         plan.parameters.retention = Some(policy);
         plan.storage = StorageSettings {
             log_file_bytes: self.choose_item(&[8, 64, 64, 1_024]) << 10,
+            // Most sampled loads are too low for links under the default.
+            max_link_overhead_percent: if plan.seed % 4 == 1 { 5 } else { 100_000 },
             scrub_period_s: self.choose_item(&[1, 2]),
             direct_io: self.rng.random_bool(0.25),
             has_markers: self.rng.random_bool(0.3),

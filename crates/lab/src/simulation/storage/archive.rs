@@ -8,15 +8,16 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use rangemap::RangeInclusiveSet;
+use wulan_storage::HistoryDirectory;
 use wulan_storage::file_system::FileSystem;
 use wulan_storage::history::{
     BlockMatches, HistoryReader, IndexKey, MemorySource, ReadError, Segment, SegmentFile,
-    SegmentReader, VerificationDepth, verify_segment,
+    SegmentReader, SegmentWriter, VerificationDepth, verify_segment,
 };
 use wulan_types::{Batch, BatchId, Block, BlockCertificate, Digest, Height, Micros, Request};
 
 use super::disk::{Disk, list_sealed_segments};
-use super::settings::FileClass;
+use super::settings::{DATA_DIRECTORY, FileClass};
 
 #[derive(Default)]
 pub(super) struct State {
@@ -40,16 +41,28 @@ impl State {
 #[derive(Default)]
 pub struct Archive(pub(super) Mutex<State>);
 
-fn copy_segment(
-    file_system: &dyn FileSystem,
-    cluster_id: Digest,
-    segment: Segment,
-) -> Option<SegmentReader> {
-    let files = [SegmentFile::Blocks, SegmentFile::Share].into_iter().map(|file| {
-        let path = FileClass::Segments.get_path().join(segment.get_path(file));
-        Some((file, file_system.read_file(&path).ok()?.into()))
-    });
-    let source = Arc::new(MemorySource(files.collect::<Option<_>>()?));
+/// Returns the two files of `segment`. Like the real archive, it copies the payloads behind links.
+fn read_files(disk: &Disk, cluster_id: Digest, segment: Segment) -> Option<[Vec<u8>; 2]> {
+    let paths = SegmentFile::REQUIRED
+        .map(|file| FileClass::Segments.get_path().join(segment.get_path(file)));
+    if disk.file_system.list_files(&paths[0].with_extension("links")).is_empty() {
+        let read_file = |path| (&disk.file_system as &dyn FileSystem).read_file(path).ok();
+        return Some([read_file(&paths[0])?, read_file(&paths[1])?]);
+    }
+    let copy = Arc::new(disk.file_system.create_copy());
+    let directory =
+        HistoryDirectory::open_on_file_system(copy, DATA_DIRECTORY.as_ref(), false).ok()?;
+    let reader = SegmentReader::new(directory.open_source(&segment), cluster_id, segment);
+    let mut writer = SegmentWriter::new(cluster_id, directory.get_member(), Vec::new(), Vec::new());
+    for height in segment.get_heights() {
+        writer.append_block(&reader.read_stored_block(height).ok()?).ok()?;
+    }
+    writer.finish().ok().map(|(_, blocks, share)| [blocks, share])
+}
+
+fn copy_segment(disk: &Disk, cluster_id: Digest, segment: Segment) -> Option<SegmentReader> {
+    let files = read_files(disk, cluster_id, segment)?.map(Into::into);
+    let source = Arc::new(MemorySource(SegmentFile::REQUIRED.into_iter().zip(files).collect()));
     let report = verify_segment(source.clone(), cluster_id, segment, VerificationDepth::Checksums);
     report.ok()?.is_complete().then(|| SegmentReader::new(source, cluster_id, segment))
 }
@@ -67,7 +80,7 @@ impl Archive {
         for segment in list_sealed_segments(disk) {
             if state.outage_count == 0
                 && !state.heights.contains(&segment.last_height)
-                && let Some(reader) = copy_segment(&disk.file_system, cluster_id, segment)
+                && let Some(reader) = copy_segment(disk, cluster_id, segment)
             {
                 state.add_segment(reader);
             }

@@ -15,6 +15,7 @@ pub(super) const MARKER_FILE: &str = "/second-volume/marker";
 #[serde(default, deny_unknown_fields)]
 pub struct StorageSettings {
     pub log_file_bytes: u64,
+    pub max_link_overhead_percent: u64,
     pub reserve_bytes: u64,
     pub scrub_period_s: u64,
     pub direct_io: bool,
@@ -37,6 +38,7 @@ impl Default for StorageSettings {
     fn default() -> Self {
         Self {
             log_file_bytes: 1 << 20,
+            max_link_overhead_percent: StorageConfig::default().max_link_overhead_percent,
             reserve_bytes: 1 << 32,
             scrub_period_s: StorageConfig::default().scrub_period_s,
             direct_io: false,
@@ -56,6 +58,7 @@ impl StorageSettings {
         StorageConfig {
             reference_index_bytes: 16 << 20,
             log_file_bytes: self.log_file_bytes,
+            max_link_overhead_percent: self.max_link_overhead_percent,
             reserve_bytes: Some(self.reserve_bytes),
             scrub_period_s: self.scrub_period_s,
             direct_io: self.direct_io,

@@ -7,6 +7,10 @@
 //!
 //! Every byte before the trailer belongs to one [`Extent`], whose checksum is stored with its
 //! address. So a read also detects intact bytes at a wrong offset or from another file.
+//!
+//! A file of version 7 also has *linked* extents, which are payloads of frames in log files. The
+//! [`LinkedRanges`] follow its footer, within that extent. A linked block is packed. Only a data
+//! directory has such files: an archive's segments stand alone.
 
 use std::io::{self, Write};
 use std::ops::RangeInclusive;
@@ -21,14 +25,21 @@ use wulan_types::{
 };
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::linked_ranges::LinkedRanges;
 use super::name::SegmentFile;
 use super::source::SegmentSource;
 use crate::error::create_data_error;
 use crate::history::error::is_transient_error;
 use crate::history::stored_block::BatchLabel;
+use crate::layout::Location;
+use crate::logged_frame::{LoggedFrame, read_payloads};
 
 const MAGIC: [u8; 8] = *b"WULANSEG";
 const VERSION: u32 = 5;
+const LINKED_VERSION: u32 = 7;
+/// The offset of a linked extent is this bit, the log file's id, and the frame's offset in that.
+const LINK_FLAG: u64 = 1 << 63;
+const FRAME_OFFSET_BITS: u32 = 33;
 const TRAILER_BYTES: usize = 32;
 /// The first read of a file. It covers the footer of a full segment of 1 KiB requests.
 const SUFFIX_BYTES: u64 = 8 * 1024;
@@ -39,7 +50,7 @@ const WRITE_BUFFER_BYTES: usize = 512 * 1024;
 pub(crate) struct Extent {
     pub offset: u64,
     pub length: u32,
-    /// XXH3.
+    /// XXH3, or the frame's CRC-32 if the extent is linked.
     pub checksum: u64,
 }
 
@@ -47,6 +58,28 @@ impl Extent {
     pub fn new(offset: u64, bytes: &[u8]) -> io::Result<Self> {
         let length = bytes.len().try_into().map_err(io::Error::other)?;
         Ok(Self { offset, length, checksum: xxh3_64(bytes) })
+    }
+
+    /// Returns `None` if the frame's address has too many bits.
+    pub fn from_frame(frame: LoggedFrame) -> Option<Self> {
+        let Location { file, offset } = frame.location;
+        let extent = Self {
+            offset: LINK_FLAG | file << FRAME_OFFSET_BITS | offset,
+            length: frame.payload_length,
+            checksum: frame.payload_crc.into(),
+        };
+        (extent.get_frame() == Some(frame)).then_some(extent)
+    }
+
+    /// Returns the frame of a linked extent.
+    pub fn get_frame(&self) -> Option<LoggedFrame> {
+        let address = self.offset.checked_sub(LINK_FLAG)?;
+        let (file, offset) = (address >> FRAME_OFFSET_BITS, address % (1 << FRAME_OFFSET_BITS));
+        Some(LoggedFrame {
+            location: Location { file, offset },
+            payload_length: self.length,
+            payload_crc: self.checksum as u32,
+        })
     }
 
     pub fn has_bytes(&self, bytes: &[u8]) -> bool {
@@ -113,7 +146,7 @@ pub(super) struct Row {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) struct ShareRecord {
     pub certificate: BlockCertificate,
-    /// The batches follow the record, so their stored offsets are relative to its end.
+    /// The batches follow the record, so their stored offsets are relative to its end, unless they are linked.
     pub batches: Vec<(BatchLabel, Extent)>,
     /// A `Vec<Request>` after the batches, with such an offset too.
     pub requests: Option<Extent>,
@@ -142,11 +175,17 @@ pub(crate) struct ItemWriter<W> {
     output: W,
     buffer: Vec<u8>,
     written_bytes: u64,
+    pub linked_ranges: LinkedRanges,
 }
 
 impl<W: Write> ItemWriter<W> {
     pub fn new(output: W) -> Self {
-        Self { output, buffer: Vec::new(), written_bytes: 0 }
+        Self {
+            output,
+            buffer: Vec::new(),
+            written_bytes: 0,
+            linked_ranges: LinkedRanges::default(),
+        }
     }
 
     pub fn append_bytes(&mut self, bytes: &[u8]) -> io::Result<Extent> {
@@ -160,6 +199,11 @@ impl<W: Write> ItemWriter<W> {
     /// Appends an item whose extent the caller has computed.
     pub fn append_unhashed_bytes(&mut self, bytes: &[u8]) -> io::Result<()> {
         self.write_full_buffer().map(|()| self.buffer.extend_from_slice(bytes))
+    }
+
+    pub fn link_frame(&mut self, frame: LoggedFrame) -> io::Result<Extent> {
+        self.linked_ranges.add_frame(frame);
+        Extent::from_frame(frame).ok_or_else(|| io::Error::other(format!("cannot link {frame:?}")))
     }
 
     fn write_full_buffer(&mut self) -> io::Result<()> {
@@ -179,8 +223,12 @@ impl<W: Write> ItemWriter<W> {
     }
 
     pub fn write_footer(mut self, footer: &impl BorshSerialize) -> io::Result<W> {
-        let extent = self.append_value(footer)?;
-        self.buffer.extend(encode(&(extent, VERSION, MAGIC)));
+        let ranges = std::mem::take(&mut self.linked_ranges);
+        let (extent, version) = match ranges.is_empty() {
+            true => (self.append_value(footer)?, VERSION),
+            false => (self.append_value(&(footer, ranges))?, LINKED_VERSION),
+        };
+        self.buffer.extend(encode(&(extent, version, MAGIC)));
         self.output.write_all(&self.buffer).map(|()| self.output)
     }
 }
@@ -200,6 +248,7 @@ pub(crate) struct ItemReader {
     source: Arc<dyn SegmentSource>,
     file: SegmentFile,
     pub file_length: u64,
+    pub linked_ranges: LinkedRanges,
     suffix: Window,
     read_ahead: Option<Mutex<Window>>,
 }
@@ -213,16 +262,21 @@ impl ItemReader {
     ) -> io::Result<(Self, F)> {
         let (file_length, suffix) = source.read_suffix(file, SUFFIX_BYTES)?;
         let trailer = suffix.last_chunk::<TRAILER_BYTES>().map(|bytes| borsh::from_slice(bytes));
-        let Some(Ok((extent, VERSION, MAGIC))) = trailer else {
+        let Some(Ok((extent, version @ (VERSION | LINKED_VERSION), MAGIC))) = trailer else {
             return Err(create_data_error(format!(
-                "the .{} file of {file_length} bytes has no trailer of version {VERSION}",
+                "the .{} file of {file_length} bytes has no trailer of version {VERSION} or {LINKED_VERSION}",
                 file.get_extension()
             )));
         };
         let suffix = Window(file_length.saturating_sub(suffix.len() as u64), suffix);
         let read_ahead = reads_ahead.then(Mutex::default);
-        let reader = Self { source, file, file_length, suffix, read_ahead };
-        reader.read_value(extent).map(|footer| (reader, footer))
+        let linked_ranges = LinkedRanges::default();
+        let reader = Self { source, file, file_length, linked_ranges, suffix, read_ahead };
+        if version == VERSION {
+            return reader.read_value(extent).map(|footer| (reader, footer));
+        }
+        let (footer, linked_ranges) = reader.read_value(extent)?;
+        Ok((Self { linked_ranges, ..reader }, footer))
     }
 
     pub fn read_value<T: BorshDeserialize>(&self, extent: Extent) -> io::Result<T> {
@@ -230,7 +284,20 @@ impl ItemReader {
         borsh::from_slice(&bytes).map_err(|error| self.create_error(extent, &error.to_string()))
     }
 
+    /// Needs few reads if all `extents` are linked.
+    pub fn read_extents(&self, extents: &[Extent]) -> io::Result<Vec<Bytes>> {
+        match extents.iter().map(Extent::get_frame).collect::<Option<Vec<_>>>() {
+            Some(frames) => {
+                read_payloads(&frames, |file, range| self.source.read_link(file, range))
+            }
+            None => extents.iter().map(|&extent| self.read_bytes(extent)).collect(),
+        }
+    }
+
     pub fn read_bytes(&self, extent: Extent) -> io::Result<Bytes> {
+        if extent.get_frame().is_some() {
+            return Ok(self.read_extents(&[extent])?.remove(0));
+        }
         if extent.length == 0 || extent.get_end() > self.file_length {
             return Err(self.create_error(extent, "the extent is empty or exceeds the file"));
         }
@@ -264,7 +331,8 @@ impl ItemReader {
     /// Returns a reader for items outside a scan, which must not replace the scan's window.
     pub fn clone_without_read_ahead(&self) -> Self {
         let suffix = Window(self.suffix.0, self.suffix.1.clone());
-        Self { source: self.source.clone(), suffix, read_ahead: None, ..*self }
+        let linked_ranges = LinkedRanges::default();
+        Self { source: self.source.clone(), linked_ranges, suffix, read_ahead: None, ..*self }
     }
 
     fn create_error(&self, Extent { offset, length, .. }: Extent, cause: &str) -> io::Error {

@@ -108,12 +108,11 @@ impl IndexBuilder {
         Self { postings: Vec::new(), block_count: offset }
     }
 
-    /// Returns the block's [`list_key_hashes`].
-    pub fn add_block(&mut self, block: &Block) -> Vec<KeyHash> {
-        let (offset, hashes) = (u64::from(self.block_count), list_key_hashes(block));
+    /// `hashes` are the block's [`list_key_hashes`].
+    pub fn add_block(&mut self, hashes: &[KeyHash]) {
+        let offset = u64::from(self.block_count);
         self.postings.extend(hashes.iter().map(|&hash| u64::from(hash) << u32::BITS | offset));
         self.block_count += 1;
-        hashes
     }
 
     /// Appends the postings of the blocks that follow.

@@ -2,6 +2,7 @@
 
 mod format;
 mod index;
+mod linked_ranges;
 mod name;
 mod reader;
 mod source;
@@ -13,6 +14,7 @@ pub use format::{BlockRemittances, SegmentDescription};
 pub(crate) use format::{Extent, ItemReader, ItemWriter, split_requests};
 pub use index::IndexKey;
 pub(crate) use index::{KeyHash, list_key_hashes};
+pub(crate) use linked_ranges::{LINK_DIRECTORY_EXTENSION, LinkedRanges, get_link_path};
 pub use name::{Segment, SegmentFile};
 pub use reader::SegmentReader;
 pub(crate) use source::DiskSource;

@@ -21,7 +21,7 @@ pub struct Segment {
     Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
 pub enum SegmentFile {
-    /// The blocks and their index. The bytes are the same at every member.
+    /// The blocks and their index. Without links, the bytes are the same at every member.
     Blocks,
     /// One member's certificates and forms of the batches.
     Share,

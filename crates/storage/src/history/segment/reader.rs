@@ -20,6 +20,7 @@ use super::table::{TableReader, load_once};
 use crate::error::create_data_error;
 use crate::file_system::allow_missing;
 use crate::history::error::{HeightContext, ReadError};
+use crate::history::packed_block::unpack_block;
 use crate::history::reader::{BlockMatches, HistoryReader};
 use crate::history::stored_block::EncodedBatch;
 
@@ -76,7 +77,16 @@ impl SegmentReader {
     }
 
     pub(crate) fn load_block(&self, height: Height) -> io::Result<Arc<Block>> {
-        self.load_value(SegmentFile::Blocks, height).map(Arc::new)
+        let table = self.open_table(SegmentFile::Blocks)?;
+        let extent = table.read_row(height)?.extent;
+        if extent.get_frame().is_none() {
+            return table.items.read_value(extent).map(Arc::new);
+        }
+        let read_batches = || {
+            let extents = Vec::from_iter(self.load_record(height)?.batches.iter().map(|own| own.1));
+            self.open_table(SegmentFile::Share)?.items.read_extents(&extents)
+        };
+        unpack_block(table.items.read_bytes(extent)?, read_batches).map(Arc::new)
     }
 
     /// Returns the ledger time and the digest of the header at `height`.
@@ -115,7 +125,9 @@ impl SegmentReader {
         let record_extent = table.read_row(height)?.extent;
         let mut record: ShareRecord = table.items.read_value(record_extent)?;
         let batch_extents = record.batches.iter_mut().map(|(_, extent)| extent);
-        for extent in batch_extents.chain(&mut record.requests) {
+        for extent in
+            batch_extents.chain(&mut record.requests).filter(|own| own.get_frame().is_none())
+        {
             extent.offset = extent.offset.saturating_add(record_extent.get_end());
         }
         Ok(self.last_record.lock().insert((height, Arc::new(record))).1.clone())

@@ -8,9 +8,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 
+use super::linked_ranges::{LINK_DIRECTORY_EXTENSION, get_link_path};
 use super::name::SegmentFile;
 use crate::error::create_data_error;
-use crate::file_system::{File, FileSystem, OpenMode};
+use crate::file_system::{File, FileSystem, OpenMode, allow_missing};
 
 /// The files of one segment. Calls block.
 ///
@@ -22,6 +23,11 @@ pub trait SegmentSource: Send + Sync {
 
     /// `range` is never empty.
     fn read_range(&self, file: SegmentFile, range: Range<u64>) -> io::Result<Bytes>;
+
+    /// Reads from a log file that the segment links. Only a data directory has any.
+    fn read_link(&self, log_file_id: u64, _range: Range<u64>) -> io::Result<Bytes> {
+        Err(create_data_error(format!("the segment refers to log file {log_file_id}")))
+    }
 }
 
 #[derive(Debug, Clone, Default)]
@@ -76,6 +82,14 @@ impl DiskSource {
     pub fn evict_pages(&self) {
         let handles = SegmentFile::REQUIRED.into_iter().flat_map(|file| self.open_file(file));
         handles.for_each(File::evict_pages);
+        let links =
+            self.file_system.list_directory(&self.get_link_directory()).into_iter().flatten();
+        (links.flat_map(|path| self.file_system.open_file(&path, OpenMode::Read)))
+            .for_each(|file| file.evict_pages());
+    }
+
+    fn get_link_directory(&self) -> PathBuf {
+        self.path.with_extension(LINK_DIRECTORY_EXTENSION)
     }
 }
 
@@ -86,10 +100,14 @@ impl SegmentSource for DiskSource {
     }
 
     fn read_range(&self, file: SegmentFile, range: Range<u64>) -> io::Result<Bytes> {
-        let mut bytes = vec![0; (range.end - range.start) as usize];
-        // An unreadable sector is damage.
-        (self.open_file(file)?.read_exact_at(&mut bytes, range.start))
-            .map_err(|error| create_data_error(error.to_string()))?;
-        Ok(bytes.into())
+        self.open_file(file)?.read_range(range)
+    }
+
+    /// Keeps no descriptor, since a segment may have many links.
+    fn read_link(&self, log_file_id: u64, range: Range<u64>) -> io::Result<Bytes> {
+        let path = get_link_path(&self.get_link_directory(), log_file_id);
+        let file = allow_missing(self.file_system.open_file(&path, OpenMode::Read))?;
+        file.ok_or_else(|| create_data_error(format!("{} is absent", path.display())))?
+            .read_range(range)
     }
 }

@@ -9,7 +9,8 @@ use rangemap::RangeInclusiveSet;
 use wulan_types::{Block, Digest, Height, ReplicaId, Request, Signable};
 
 use super::format::{BlockRemittances, Extent, SegmentDescription};
-use super::index::IndexBuilder;
+use super::index::{IndexBuilder, list_key_hashes};
+use super::linked_ranges::LinkedRanges;
 use super::name::{Segment, SegmentFile};
 use super::reader::SegmentReader;
 use super::source::SegmentSource;
@@ -127,19 +128,24 @@ impl SegmentVerifier {
         Ok(Self { reader, report, files, remaining_heights, index })
     }
 
+    /// Returns what the valid footers say of the links.
+    pub(crate) fn get_linked_ranges(&self) -> LinkedRanges {
+        let tables = self.files.iter().flat_map(|&file| self.reader.open_table(file));
+        LinkedRanges::merge_ranges(tables.map(|table| &table.items.linked_ranges))
+    }
+
     /// Divides the heights among up to `count` verifiers, by the size of their blocks, for the caller's
     /// threads. Once they are done, [`Self::append_part`] must take them in their order.
     pub fn split_heights(&mut self, count: u64) -> Vec<Self> {
-        let (first_height, last_height) = self.reader.get_heights().into_inner();
-        let get_offset = |height| {
-            let row =
-                self.reader.open_table(SegmentFile::Blocks).and_then(|own| own.read_row(height));
-            row.map_or(0, |row| row.extent.offset)
-        };
-        let part_bytes = get_offset(last_height) / count + 1;
-        let heights = Vec::from_iter(
-            self.remaining_heights.by_ref().map(|height| (height, get_offset(height) / part_bytes)),
-        );
+        let first_height = *self.reader.get_heights().start();
+        let table = self.reader.open_table(SegmentFile::Blocks);
+        let mut total_bytes = 0;
+        let offsets = Vec::from_iter(self.remaining_heights.by_ref().map(|height| {
+            let row = table.as_ref().ok().and_then(|table| table.read_row(height).ok());
+            let end = total_bytes + row.map_or(0, |row| u64::from(row.extent.length));
+            (height, std::mem::replace(&mut total_bytes, end))
+        }));
+        let part_bytes = offsets.last().map_or(0, |last| last.1) / count + 1;
         let create_part = |run: &[(Height, u64)]| Self {
             reader: self.reader.reopen_files().with_read_ahead(),
             report: self.report.clone(),
@@ -147,7 +153,10 @@ impl SegmentVerifier {
             remaining_heights: run[0].0..=run[run.len() - 1].0,
             index: IndexBuilder::with_offset((run[0].0 - first_height) as u32),
         };
-        heights.chunk_by(|left, right| left.1 == right.1).map(create_part).collect()
+        offsets
+            .chunk_by(|left, right| left.1 / part_bytes == right.1 / part_bytes)
+            .map(create_part)
+            .collect()
     }
 
     pub fn append_part(&mut self, Self { report, index, .. }: Self) {
@@ -189,7 +198,7 @@ impl SegmentVerifier {
             });
             self.report.check_result(file, Some(height..=height), result)?;
         }
-        block.iter().for_each(|block| _ = self.index.add_block(block));
+        block.iter().for_each(|block| self.index.add_block(&list_key_hashes(block)));
         stored.iter().for_each(visit);
         Ok(Some(byte_count))
     }
@@ -205,12 +214,13 @@ impl SegmentVerifier {
 
     fn verify_checksums(&self, file: SegmentFile, height: Height) -> io::Result<u64> {
         let table = self.reader.open_table(file)?;
-        let mut extents = vec![table.read_row(height)?.extent];
+        let mut items = vec![table.items.read_bytes(table.read_row(height)?.extent)?];
         if file == SegmentFile::Share {
             let record = self.reader.load_record(height)?;
-            extents.extend(record.batches.iter().map(|&(_, extent)| extent).chain(record.requests));
+            let extents = record.batches.iter().map(|&(_, extent)| extent).chain(record.requests);
+            items.extend(table.items.read_extents(&Vec::from_iter(extents))?);
         }
-        extents.into_iter().map(|extent| Ok(table.items.read_bytes(extent)?.len() as u64)).sum()
+        Ok(items.iter().map(|bytes| bytes.len() as u64).sum())
     }
 
     /// Each header must match its row and the previous row's digest, and the last one the id.

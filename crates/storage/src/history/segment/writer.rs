@@ -3,14 +3,16 @@
 use std::io::{self, Write};
 
 use rangemap::RangeInclusiveSet;
-use wulan_types::{Digest, Height, ReplicaId, Signable, encode};
+use wulan_types::{BlockCertificate, BlockHeader, Digest, Height, ReplicaId, Signable, encode};
 
 use super::format::{BlockRemittances, Extent, FileDetails, Row, SegmentDescription, ShareRecord};
-use super::index::{IndexBuilder, KeyHash};
+use super::index::{IndexBuilder, KeyHash, list_key_hashes};
+use super::linked_ranges::LinkedRanges;
 use super::name::SegmentFile;
 use super::reader::SegmentReader;
 use super::table::TableWriter;
 use crate::error::create_data_error;
+use crate::history::logged_block::LoggedBlock;
 use crate::history::stored_block::{EncodedBlock, StoredBlock, VerificationDepth};
 
 /// Keeps only the table and the index in memory.
@@ -40,15 +42,49 @@ impl<W: Write> SegmentWriter<W> {
     /// Appends the child of the previous block.
     pub fn append_block(&mut self, stored: &StoredBlock) -> io::Result<()> {
         stored.verify_contents(VerificationDepth::Checksums)?;
-        self.append_encoded_block(EncodedBlock::new(stored.clone(), self.member)).map(drop)
+        self.append_encoded_block(EncodedBlock::new(stored.clone(), self.member))
     }
 
-    /// Returns the hashes of the block's keys.
-    pub(crate) fn append_encoded_block(
+    pub(crate) fn append_encoded_block(&mut self, encoded: EncodedBlock) -> io::Result<()> {
+        let extent = self.blocks.items.append_value(&*encoded.block)?;
+        let id =
+            self.append_row(&encoded.block.header, extent, &list_key_hashes(&encoded.block))?;
+        self.append_share(encoded, id)
+    }
+
+    /// Refers to the frames of a packed block that has all its shares.
+    pub(crate) fn append_logged_block(
         &mut self,
-        encoded: EncodedBlock,
-    ) -> io::Result<Vec<KeyHash>> {
-        let header = &encoded.block.header;
+        logged: &LoggedBlock,
+        key_hashes: &[KeyHash],
+    ) -> io::Result<()> {
+        let LoggedBlock { header, signatures, .. } = logged;
+        let extent = self.blocks.items.link_frame(logged.block)?;
+        let id = self.append_row(header, extent, key_hashes)?;
+        let batches = (logged.batches.iter())
+            .map(|batch| Ok((batch.label, self.share.items.link_frame(batch.frame)?)));
+        let record = ShareRecord {
+            certificate: BlockCertificate {
+                header: header.clone(),
+                signatures: signatures.clone(),
+            },
+            batches: batches.collect::<io::Result<_>>()?,
+            requests: None,
+        };
+        self.share.append_row(header.ledger_time, id, &record)
+    }
+
+    pub(crate) fn get_linked_ranges(&self) -> LinkedRanges {
+        LinkedRanges::merge_ranges([&self.blocks, &self.share].map(|own| &own.items.linked_ranges))
+    }
+
+    /// Adds the block at `extent` to the table and the index. Returns the digest of its header.
+    fn append_row(
+        &mut self,
+        header: &BlockHeader,
+        extent: Extent,
+        key_hashes: &[KeyHash],
+    ) -> io::Result<Digest> {
         let (height, time) = (header.height, header.ledger_time);
         if let Some(SegmentDescription { last_height, id, .. }) = self.description
             && (last_height + 1, id) != (height, header.parent)
@@ -68,17 +104,13 @@ impl<W: Write> SegmentWriter<W> {
             last_time: time,
         });
         (description.last_height, description.id, description.last_time) = (height, id, time);
-        let key_hashes = self.index.add_block(&encoded.block);
-        let extent = match &encoded.block_bytes {
-            Some(bytes) => self.blocks.items.append_bytes(bytes)?,
-            None => self.blocks.items.append_value(&*encoded.block)?,
-        };
+        self.index.add_block(key_hashes);
         self.blocks.rows.push(Row { ledger_time: time, header_digest: id, extent });
-        self.append_share(encoded, id).map(|()| key_hashes)
+        Ok(id)
     }
 
     fn append_share(&mut self, encoded: EncodedBlock, header_digest: Digest) -> io::Result<()> {
-        let EncodedBlock { block, certificate, batches, requests, .. } = encoded;
+        let EncodedBlock { block, certificate, batches, requests } = encoded;
         if !batches.iter().all(|batch| batch.label.has_share()) {
             self.missing_shares.insert(block.header.height..=block.header.height);
         }
