@@ -121,6 +121,32 @@ fn partitioned_arrivals_have_the_scenario_rate_and_mix() {
     }
 }
 
+#[test]
+fn gateways_send_their_fraction_of_the_transfers_and_change_no_total() {
+    let mut scenario = Scenario::parse_toml(SCENARIO).unwrap();
+    scenario.workload.gateway_fraction = 0.5;
+    let workload = Workload::new(&scenario);
+    let arrivals =
+        [0..100, 100..700].map(|terminals| workload.create_arrivals(terminals.collect()));
+    let arrivals = Vec::from_iter(arrivals.into_iter().flatten());
+    let assert_count = |expected: f64, filter: &dyn Fn(&wulan_lab::workload::Arrival) -> bool| {
+        let count = arrivals.iter().filter(|arrival| filter(arrival)).count() as f64;
+        assert!((count - expected).abs() < 4.0 * expected.sqrt(), "{count}, expected {expected}");
+    };
+    assert_count(60_000.0, &|_| true);
+    assert_count(6_000.0, &|arrival| matches!(arrival.operation, Operation::Balance { .. }));
+    assert_count(1_200.0, &|arrival| {
+        matches!(arrival.operation, Operation::Transfer { amount: 1_000_000.., .. })
+    });
+    assert_count(60_000.0 * 0.385, &|arrival| workload.get_bank(arrival.terminal) == 0);
+    // A gateway also has the share of one terminal.
+    let own_count = 33_000.0 * scenario.replicas as f64 / 700.0;
+    assert_count(27_000.0 + own_count, &|arrival| workload.is_gateway(arrival.terminal));
+    assert_eq!(workload.list_gateways(0), [0]);
+    scenario.phases[0].rate = wulan_lab::scenario::Rate::Constant(200_000.0);
+    assert_eq!(Workload::new(&scenario).list_gateways(0).len(), 3);
+}
+
 const UNEQUAL_LINKS: &str = r#"
 name = "unequal"
 seed = 1

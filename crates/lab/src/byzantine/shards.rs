@@ -8,8 +8,8 @@ use wulan_consensus::{Message, Proposal, ViewChange};
 use wulan_replica::{Action, PeerMessage};
 use wulan_types::testing::{create_inconsistent_forms, sign_inconsistent_request};
 use wulan_types::{
-    AccountId, BankId, Batch, BatchId, Epoch, MILLISECOND, Micros, Operation, Recipients, Record,
-    Request, Slot, Vote, VoteKind, get_data_shard_count,
+    AccountId, BankId, Batch, BatchId, DecodeError, Epoch, MILLISECOND, Micros, Operation,
+    Recipients, Record, Request, Slot, Vote, VoteKind, get_data_shard_count,
 };
 
 use super::attacker::Attacker;
@@ -41,9 +41,19 @@ impl ShardWithholder {
         let (signer, committee) = (&*attacker.keyring.signer, &attacker.keyring.committee);
         let operation = Operation::Balance { account: AccountId { bank: BankId(0), number: 0 } };
         let created_at = request.id.created_at;
-        let consistent =
-            Request::sign_for_committee(signer, committee, created_at, 1, operation, &[1; 900]);
-        Some(sign_inconsistent_request(signer, committee, &consistent.ok()?))
+        let sign_payment = |nonce| {
+            let operation = operation.clone();
+            Request::sign_for_committee(signer, committee, created_at, nonce, operation, &[1; 900])
+        };
+        let mut consistent = sign_payment(1).ok()?;
+        if request.is_bundle() {
+            wulan_types::mark_coverage("faulty_owner_orders_inconsistent_bundle", true);
+            let (code, payments) =
+                (committee.get_shard_code(), [consistent, sign_payment(2).ok()?]);
+            let sign_digest = |digest: &_| Ok::<_, DecodeError>(signer.sign_digest(digest));
+            consistent = Request::create_bundle(code, [0; 16], &payments, sign_digest).ok()?;
+        }
+        Some(sign_inconsistent_request(signer, committee, &consistent))
     }
 
     /// Votes for every proposal without its batches, once a colluder's batches are coded.
@@ -94,7 +104,9 @@ impl ShardWithholder {
             }
             Action::Append(Record::Batch(batch)) if batch.is_coded() => {
                 let committee = &attacker.keyring.committee;
-                if batch.list_full_requests().any(|request| request.find_inconsistency().is_some())
+                if batch
+                    .list_signed_requests()
+                    .any(|request| !request.has_valid_root(committee.get_shard_code()))
                 {
                     let forms = create_inconsistent_forms(committee, batch);
                     insert_bounded(&mut self.inconsistent_forms, batch.id, forms);

@@ -68,8 +68,12 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
     let threads_per_process = thread_count.div_ceil(process_count);
     // Every thread gets a share of each large bank, so one replica's failover saturates none.
     let mut threads = vec![Vec::new(); process_count * threads_per_process];
+    let gateway_threads =
+        plan.workload.distribute_gateways(terminals.iter().copied(), threads.len());
     for (group, index) in terminals.chunks(connection_group_size).zip((0..threads.len()).cycle()) {
-        threads[index].extend(group);
+        for &terminal in group {
+            threads[gateway_threads.get(&terminal).copied().unwrap_or(index)].push(terminal);
+        }
     }
     threads.retain(|terminals| !terminals.is_empty());
     // A resumed host would have to read its feeds from the start, which may be pruned.

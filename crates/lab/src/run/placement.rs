@@ -135,11 +135,16 @@ impl Placement {
 
     pub fn list_local_terminals(&self, workload: &Workload) -> Vec<TerminalIndex> {
         let load_host_count = self.hosts.len() - self.replica_host_count;
+        let terminals = 0..workload.get_scenario().terminals;
+        let gateway_hosts = workload.distribute_gateways(terminals.clone(), load_host_count);
         let get_host = |terminal| match load_host_count {
             0 => self.get_replica_host(workload.get_bank(terminal)),
-            _ => self.replica_host_count + terminal as usize % load_host_count,
+            _ => {
+                let gateway_host = gateway_hosts.get(&terminal).copied();
+                self.replica_host_count
+                    + gateway_host.unwrap_or(terminal as usize % load_host_count)
+            }
         };
-        let terminals = 0..workload.get_scenario().terminals;
         terminals.filter(|&terminal| get_host(terminal) == self.host_index).collect()
     }
 

@@ -112,8 +112,8 @@ impl Plan {
     /// Returns the highest rate of this host's terminals.
     pub fn compute_peak_rate(&self) -> f64 {
         let rates = self.scenario.phases.iter().flat_map(|phase| phase.rate.get_bounds());
-        let terminal_count = self.placement.list_local_terminals(&self.workload).len();
-        rates.fold(0.0, f64::max) * terminal_count as f64 / f64::from(self.scenario.terminals)
+        let terminals = self.placement.list_local_terminals(&self.workload);
+        rates.fold(0.0, f64::max) * self.workload.compute_rate_share(&terminals)
     }
 
     /// Returns whether this host's terminals get CPU time before its replicas. Busy replicas would

@@ -78,6 +78,9 @@ pub struct WorkloadMix {
     /// The payee's time to answer, if it is not the default.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub acceptance_timeout_s: Option<f64>,
+    /// The share of each bank's transfers that its gateways send, in the SDK's bundles.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub gateway_fraction: f64,
     /// Whether each bank reads and verifies its feed, with remittances. The simulator ignores it.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub follows_feeds: bool,

@@ -63,6 +63,7 @@ impl Scenario {
             check_range("retention_s", back_office.retention_s, 1..=86_400)?;
             check_range("day_s", back_office.day_s, 1..=86_400)?;
         }
+        check_range("gateway_fraction", mix.gateway_fraction, 0.0..=1.0)?;
         check_range("two_phase_fraction", mix.two_phase_fraction, 0.0..=1.0)?;
         check_range("two_phase_decline_fraction", mix.two_phase_decline_fraction, 0.0..=1.0)?;
         let max_fraction = 1.0 - mix.two_phase_decline_fraction;

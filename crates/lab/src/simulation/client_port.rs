@@ -74,7 +74,10 @@ pub(super) fn send_to_replica(
             (PortMonitor::PACKETS_PER_DATAGRAM, &mut connection.next_notice_at);
         replies = monitor.inspect_message(now, &message, hedge_age, packet_count, next_notice_at);
         if monitor.get_admission().refuses_message(&message) {
-            replies.push(ServerMessage::Refusal { digest, reason: Refusal::Busy });
+            let digests = message.list_reply_digests(&world.keys.committee.cluster_id);
+            replies.extend(
+                digests.map(|digest| ServerMessage::Refusal { digest, reason: Refusal::Busy }),
+            );
         } else if machine.is_byzantine && world.plan.client_port.has_false_notices {
             replies.extend(create_false_notice(digest, hedge_age.is_some()));
         }

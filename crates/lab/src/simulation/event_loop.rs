@@ -36,7 +36,11 @@ impl<'a> Simulation<'a> {
     pub fn new(plan: &'a Plan, is_traced: bool, script: Option<Script<'a>>) -> Self {
         let world = World::new(plan, is_traced);
         Self {
-            terminals: Terminals::new(world.workload.clone(), &world.keys),
+            terminals: Terminals::new(
+                world.workload.clone(),
+                &world.keys,
+                world.plan.bundles_eagerly,
+            ),
             progress: Progress::default(),
             schedule_hasher: DefaultHasher::new(),
             router: Router::new(plan, script),

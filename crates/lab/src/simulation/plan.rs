@@ -46,6 +46,9 @@ pub struct Plan {
     /// Whether terminals also ask for the summaries of statements.
     #[serde(default)]
     pub reads_statements: bool,
+    /// Whether gateways wait longer than the SDK does, so that a low rate has bundles too.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub bundles_eagerly: bool,
     #[serde(default)]
     pub client_port: super::PortSettings,
     /// Replicas that run twice under one identity.
@@ -306,6 +309,7 @@ impl Plan {
             disruptions: disruptions.collect(),
             adversary: None,
             stable_duration_us: None,
+            bundles_eagerly: false,
             reads_statements: false,
             client_port: Default::default(),
             twins: Vec::new(),

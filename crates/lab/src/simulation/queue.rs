@@ -67,6 +67,8 @@ pub(super) enum TerminalEvent {
         replica: ReplicaId,
     },
     Timer(Ticket),
+    /// A gateway's held requests may be due.
+    GroupTimer,
     Receive {
         from: ReplicaId,
         message: Box<ServerMessage>,

@@ -83,6 +83,11 @@ struct PlanSampler {
     disruptions: Vec<Disruption>,
 }
 
+/// The modulus is coprime to those of the other choices by seed.
+fn has_gateways(seed: u64) -> bool {
+    seed % 11 < 4
+}
+
 /// Returns the plan of `seed`.
 pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
@@ -166,6 +171,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         noise: sampler.sample_noise(),
         skips_startup: sampler.rng.random_bool(0.2),
         skips_suspension: sampler.rng.random_bool(0.5),
+        bundles_eagerly: has_gateways(seed),
         next_rules: Vec::new(),
         changes,
         operator: OperatorOptions {
@@ -251,6 +257,7 @@ impl PlanSampler {
                 reference_lifetime_s: None,
                 // The seed decides, so that all other choices of a plan stay as they were.
                 two_phase_fraction: if seed % 4 == 3 { 0.4 } else { 0.0 },
+                gateway_fraction: if has_gateways(seed) { 0.9 } else { 0.0 },
                 two_phase_decline_fraction: 0.2,
                 two_phase_timeout_fraction: 0.1,
                 acceptance_timeout_s: Some(1.0),

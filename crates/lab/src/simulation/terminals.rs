@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use wulan_client::{Cluster, Completion, Output, Terminal, Ticket};
+use wulan_client::{BundlePolicy, Cluster, Completion, Output, Terminal, Ticket};
 use wulan_types::testing::{HashScheme, TestCluster};
 use wulan_types::{
     AccountId, BankId, ClientMessage, EntryPosition, Micros, Operation, Outcome, QueryAnswer,
@@ -24,6 +24,8 @@ const LOOKUP_TIMEOUT: Micros = 2 * SECOND;
 /// How long a replica may hold a query for a resolution, and how many such queries a payer sends.
 const RESOLUTION_WAIT_MS: u16 = 500;
 const RESOLUTION_QUERY_COUNT: usize = 8;
+const EAGER_BUNDLE_POLICY: BundlePolicy =
+    BundlePolicy { in_flight_ratio: 1, max_interval: SECOND / 10 };
 
 struct AwaitedResolution {
     record_index: usize,
@@ -55,10 +57,13 @@ pub(super) struct Terminals {
     pending: BTreeMap<(TerminalIndex, Ticket), Pending>,
     /// The requests that are due for a deliberate retry, by record index.
     repeats: BTreeMap<usize, Request>,
+    bundle_policy: BundlePolicy,
+    /// The latest deadline for which each gateway has an event.
+    group_deadlines: BTreeMap<TerminalIndex, Micros>,
 }
 
 impl Terminals {
-    pub fn new(workload: Arc<Workload>, keys: &TestCluster) -> Self {
+    pub fn new(workload: Arc<Workload>, keys: &TestCluster, bundles_eagerly: bool) -> Self {
         let indexes = 0..workload.get_scenario().terminals;
         Self {
             records: Vec::new(),
@@ -71,6 +76,12 @@ impl Terminals {
             terminals: indexes.map(|_| None).collect(),
             pending: BTreeMap::new(),
             repeats: BTreeMap::new(),
+            bundle_policy: if bundles_eagerly {
+                EAGER_BUNDLE_POLICY
+            } else {
+                BundlePolicy::default()
+            },
+            group_deadlines: BTreeMap::new(),
             workload,
         }
     }
@@ -81,6 +92,9 @@ impl Terminals {
             let cluster = self.cluster.create_independent_view();
             let mut terminal = Terminal::new(cluster, signer, self.workload.get_bank(index));
             terminal.set_unix_time(0, UNIX_START);
+            if self.workload.is_gateway(index) {
+                terminal.enable_bundles(self.bundle_policy);
+            }
             Box::new(terminal)
         })
     }
@@ -160,6 +174,7 @@ impl Terminals {
                 self.get_terminal(index).handle_timer(now, ticket);
                 self.schedule_timer(world, index, ticket);
             }
+            TerminalEvent::GroupTimer => {}
             TerminalEvent::Receive { from, message } => {
                 world.trace_event(
                     from.into(),
@@ -373,7 +388,25 @@ impl Terminals {
                 }
             }
         }
+        self.send_groups(world, index);
         Ok(())
+    }
+
+    /// Signs and sends the requests that a gateway holds, or schedules that.
+    fn send_groups(&mut self, world: &mut World, index: TerminalIndex) {
+        let (now, code) = (world.queue.now, world.keys.committee.get_shard_code());
+        for group in self.get_terminal(index).take_groups(now) {
+            let (signer, seed) = (self.workload.create_signer(&HashScheme, index), u128::from(now));
+            let request = group.sign_group(&*signer, code, seed.to_le_bytes());
+            let message = ClientMessage::Request(request.expect("a key in memory always signs"));
+            send_to_replica(world, index, group.replica, message, group.hedge_age);
+        }
+        if let Some(deadline) = self.get_terminal(index).get_group_deadline()
+            && self.group_deadlines.insert(index, deadline) != Some(deadline)
+        {
+            let event = TerminalEvent::GroupTimer;
+            world.queue.schedule_at(deadline, WorldEvent::Terminal { terminal: index, event });
+        }
     }
 
     fn record_completion(

@@ -2,6 +2,7 @@
 
 pub(crate) mod acceptance;
 pub(crate) mod encryption;
+mod gateways;
 mod references;
 
 use std::ops::Range;
@@ -19,6 +20,7 @@ use wulan_types::{
 };
 
 use self::encryption::compute_text_length;
+use self::gateways::SenderSampler;
 use self::references::{KEYED_REFERENCE_OVERHEAD_BYTES, ReferenceSource};
 use crate::scenario::Scenario;
 
@@ -31,7 +33,7 @@ const MAX_BALANCE: u64 = 1_000_000_000 * MAX_AMOUNT;
 /// A deliberate retry follows its request by up to this long, so some race it and some find it executed.
 const MAX_RETRY_DELAY: Micros = SECOND / 2;
 
-/// The banks and terminals of a scenario. All terminals have the same rate, so a bank's share of
+/// The banks and terminals of a scenario. All terminals have the same rate, before gateways take their part of it, so a bank's share of
 /// the traffic is its share of the terminals.
 #[derive(Debug, Clone)]
 pub struct Workload {
@@ -179,8 +181,7 @@ impl Workload {
         let seed = hash_value("arrivals", &(self.scenario.seed, &terminals));
         Arrivals {
             workload: self.clone(),
-            rate_share: terminals.len() as f64 / f64::from(self.scenario.terminals),
-            terminals,
+            senders: SenderSampler::new(self, terminals),
             rng: ChaCha8Rng::from_seed(seed.0),
             references: ReferenceSource::new(
                 self.scenario.workload,
@@ -198,10 +199,16 @@ impl Workload {
         AccountId { bank: BankId(bank), number: rank as u32 - 1 }
     }
 
-    fn sample_operation(&self, rng: &mut ChaCha8Rng, bank: ReplicaId) -> Operation {
+    /// `sample_selector` maps a uniform value below 1. Low results are reads, and the next overdrafts.
+    fn sample_operation(
+        &self,
+        rng: &mut ChaCha8Rng,
+        bank: ReplicaId,
+        sample_selector: impl FnOnce(f64) -> f64,
+    ) -> Operation {
         let mix = &self.scenario.workload;
         let from = self.sample_account(rng, bank);
-        let selector: f64 = rng.random();
+        let selector = sample_selector(rng.random());
         if selector < mix.read_fraction {
             return Operation::Balance { account: from };
         }
@@ -241,8 +248,7 @@ impl Workload {
 #[derive(Debug, Clone)]
 pub struct Arrivals {
     workload: Arc<Workload>,
-    terminals: Vec<TerminalIndex>,
-    rate_share: f64,
+    senders: SenderSampler,
     rng: ChaCha8Rng,
     references: ReferenceSource,
     phase_intervals: Vec<Range<Micros>>,
@@ -271,7 +277,8 @@ impl Arrivals {
             let phase = self.workload.scenario.phases.get(self.phase_index)?;
             let [start_rate, end_rate] = phase.rate.get_bounds();
             let peak_rate = start_rate.max(end_rate);
-            self.elapsed_s += self.rng.sample::<f64, _>(Exp1) / (peak_rate * self.rate_share);
+            self.elapsed_s +=
+                self.rng.sample::<f64, _>(Exp1) / (peak_rate * self.senders.rate_share);
             let progress = self.elapsed_s / phase.duration_s;
             if !(0.0..1.0).contains(&progress) {
                 self.phase_index += 1;
@@ -292,9 +299,12 @@ impl Iterator for Arrivals {
 
     fn next(&mut self) -> Option<Arrival> {
         let due = self.sample_due_time()?;
-        let terminal = self.terminals[self.rng.random_range(0..self.terminals.len())];
+        let (terminal, is_gateway) = self.senders.sample_sender(&mut self.rng);
         let bank = self.workload.get_bank(terminal);
-        let operation = self.workload.sample_operation(&mut self.rng, bank);
+        let mix = &self.workload.scenario.workload;
+        let operation = self.workload.sample_operation(&mut self.rng, bank, |uniform| {
+            mix.scale_selector(uniform, is_gateway)
+        });
         let retry = self.workload.sample_retry(&mut self.rng, bank);
         let needs_reference = self.workload.is_two_phase(&operation);
         let (replacement, remittance) =
