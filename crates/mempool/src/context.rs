@@ -7,7 +7,7 @@ use wulan_types::{
     Recipients, ReplicaId, ReplicaSet, SECOND, Threshold, Tip,
 };
 
-use crate::acks::AckQueue;
+use crate::acks::{ANNOUNCEMENT_INTERVAL, AckQueue, AnnouncementQueue};
 use crate::config::Limits;
 use crate::cpu_monitor::CpuMonitor;
 use crate::rate::{ProgressClock, update_average};
@@ -34,6 +34,10 @@ pub struct Context {
     pub keyring: Keyring,
     /// Whose acks count.
     pub generations: Generations,
+    /// Whose announcements count: those of members that have executed the same repairs.
+    pub generation_digest: u64,
+    /// Whether certification needs announcements under the latest epoch's rules.
+    pub has_announcements: bool,
     pub config: MempoolConfig,
     pub limits: Limits,
     pub timing: Timing,
@@ -45,6 +49,7 @@ pub struct Context {
     pub total_load: u64,
     high_load_until: Micros,
     pub ack_queue: AckQueue,
+    pub announcement_queue: AnnouncementQueue,
     pub replication: ReplicationSelector,
     pub inputs: Inputs,
     /// Whether [`Inputs::leader`] stays the leader, and proposes uncertified tips.
@@ -70,6 +75,8 @@ impl Context {
         Self {
             now: 0,
             generations: Generations::new(committee.get_size()),
+            generation_digest: 0,
+            has_announcements: false,
             progress: ProgressClock::default(),
             limits,
             timing: Timing::new(&config),
@@ -79,6 +86,7 @@ impl Context {
             total_load: 0,
             high_load_until: 0,
             ack_queue: AckQueue::default(),
+            announcement_queue: AnnouncementQueue::default(),
             replication: ReplicationSelector::default(),
             inputs: Inputs::default(),
             mean_egress_permille: 0,
@@ -174,6 +182,18 @@ impl Context {
 
     pub fn get_threshold(&self, threshold: Threshold) -> usize {
         self.generations.get_threshold(threshold)
+    }
+
+    /// Returns twice the acks that a peer sends in a second while every lane runs at its batch rate.
+    pub fn get_ack_rate_limit(&self) -> u64 {
+        self.config.lane_batches_per_s.saturating_mul(2 * self.get_replica_count() as u64)
+    }
+
+    /// Returns how soon an available tip is certified if its acks have reached all correct members.
+    pub fn get_announcement_timeout(&self) -> Micros {
+        let is_leader =
+            self.has_optimistic_leader && self.inputs.leader == Some(self.keyring.own_id);
+        self.timing.get_optimism_timeout() + if is_leader { 0 } else { ANNOUNCEMENT_INTERVAL }
     }
 
     pub fn is_peer(&self, id: ReplicaId) -> bool {

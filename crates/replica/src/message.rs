@@ -79,7 +79,7 @@ impl PeerMessage {
 
     /// Returns the label under which metrics count this message of `sender` to `recipient`.
     pub fn get_traffic_class(&self, sender: ReplicaId, recipient: ReplicaId) -> &'static str {
-        use wulan_mempool::Message::{Acks, Forward, PartyCopies, Signatures};
+        use wulan_mempool::Message::{Acks, Announcements, Forward, PartyCopies, Signatures};
         match self {
             Self::Batch(batch)
                 if !batch.get_assigned_form(recipient).contains_form(batch.get_form()) =>
@@ -89,6 +89,7 @@ impl PeerMessage {
             Self::Batch(batch) if batch.id.lane != sender => "relayed_batches",
             Self::Batch(_) => "own_batches",
             Self::Mempool(Acks { .. }) => "acks",
+            Self::Mempool(Announcements { .. }) => "announcements",
             Self::Mempool(Signatures { .. }) => "signatures",
             Self::Mempool(Forward { .. }) => "forwards",
             Self::Mempool(PartyCopies { .. }) => "party_copies",
@@ -105,7 +106,8 @@ impl PeerMessage {
     pub fn get_link_versions(&self) -> std::ops::RangeInclusive<wulan_types::LinkVersion> {
         let latest = wulan_types::LATEST_LINK_VERSION;
         match self {
-            Self::TransferRequest { request: TransferRequest::Page { .. }, .. } => latest..=latest,
+            Self::TransferRequest { request: TransferRequest::Page { .. }, .. }
+            | Self::Mempool(wulan_mempool::Message::Announcements { .. }) => latest..=latest,
             _ => wulan_types::LINK_VERSIONS,
         }
     }

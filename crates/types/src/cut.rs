@@ -101,7 +101,7 @@ pub enum Availability {
     Unknown,
     /// A correct replica has found them valid, so they are at most one fetch away.
     WeaklyCertified,
-    /// They are valid and synced here, so the replica may vote.
+    /// Each is valid, and synced here or at f + 1 correct replicas, so the replica may vote.
     Stored,
 }
 

@@ -6,7 +6,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use wulan_types::{Committee, Micros, ReplicaId};
 
-use crate::scenario::{FalsificationStrategy, Fault, FaultKind, convert_milliseconds};
+use crate::scenario::{
+    AckAudience, FalsificationStrategy, Fault, FaultKind, VictimChoice, convert_milliseconds,
+};
 
 /// The active faults of one replica. The default is a correct replica.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,16 @@ impl FaultSet {
     /// Returns the strategy of the active `lie_metrics` fault.
     pub fn get_strategy(&self) -> Option<FalsificationStrategy> {
         self.faults.iter().find_map(|fault| fault.strategy)
+    }
+
+    /// Returns the victims of the active `withhold_data` fault.
+    pub fn get_victim_choice(&self) -> VictimChoice {
+        self.faults.iter().find_map(|fault| fault.victims).unwrap_or_default()
+    }
+
+    /// Returns the audience of the active `withhold_acks` fault.
+    pub fn get_ack_audience(&self) -> Option<AckAudience> {
+        self.faults.iter().find_map(|fault| fault.audience)
     }
 
     /// Returns the correct members.

@@ -26,6 +26,7 @@ use self::flood::Flooder;
 use self::hooks::{ByzantineHooks, LatestTips};
 use self::shards::ShardWithholder;
 use self::vote_delay::VoteDelay;
+use self::withholding::LeaderTracker;
 use crate::scenario::FaultKind;
 
 pub use fault_set::{FaultSet, SharedFaults};
@@ -44,6 +45,7 @@ pub struct ByzantineReplica {
     corrupter: Corrupter,
     shard_withholder: ShardWithholder,
     flooder: Flooder,
+    leader_tracker: LeaderTracker,
     /// Reactions to the events since the last poll.
     reactions: Vec<Action>,
 }
@@ -75,13 +77,31 @@ impl ByzantineReplica {
             corrupter: Corrupter::default(),
             shard_withholder: ShardWithholder::default(),
             flooder: Flooder::new(flood_rate),
+            leader_tracker: LeaderTracker::default(),
             reactions: Vec::new(),
         }
+    }
+
+    /// Applies `split` to each action, and drops or delays the part that it splits off.
+    fn withhold_actions(
+        &mut self,
+        now: Micros,
+        kind: FaultKind,
+        actions: &mut Vec<Action>,
+        mut split: impl FnMut(&Attacker, &mut Action, &mut Vec<Action>) -> Option<Action>,
+    ) {
+        let delay = self.attacker.faults.get_delay(kind);
+        filter_actions(actions, |mut action, output| {
+            if let Some((withheld, delay)) = split(&self.attacker, &mut action, output).zip(delay) {
+                self.vote_delay.delay_action(now + delay, withheld);
+            }
+            output.extend(Some(action).filter(withholding::has_recipients));
+        });
     }
 }
 
 impl Core for ByzantineReplica {
-    fn handle_event(&mut self, now: Micros, event: Event) {
+    fn handle_event(&mut self, now: Micros, mut event: Event) {
         let attacker = &mut self.attacker;
         if attacker.has_fault(FaultKind::Censor) && is_request(&event) {
             return;
@@ -98,10 +118,14 @@ impl Core for ByzantineReplica {
         {
             self.replica.orderer.submit_unchecked_request(now, request);
         }
-        if let Event::Peer { message, .. } = &event {
-            if attacker.has_fault(FaultKind::WithholdData) && withholding::is_fetch(message) {
-                return;
+        if let Event::Peer { message, .. } = &mut event {
+            if attacker.has_fault(FaultKind::WithholdData) {
+                if withholding::is_fetch(message) {
+                    return;
+                }
+                withholding::hide_spare_lanes(message);
             }
+            self.leader_tracker.observe_message(message);
             if let PeerMessage::Batch(batch) = message {
                 self.latest_tips.record_batch(&batch.id);
             }
@@ -155,15 +179,33 @@ impl Core for ByzantineReplica {
                 self.shard_withholder.restrict_action(now, attacker, action, output)
             });
         }
-        if attacker.has_fault(FaultKind::WithholdData) {
-            actions.retain_mut(|action| withholding::restrict_action(attacker, action));
-        }
         if attacker.has_fault(FaultKind::WrongReplies) {
             filter_actions(&mut actions, |action, output| {
                 forgery::forge_action(attacker, action, output)
             });
         }
         actions.append(&mut self.reactions);
+        if attacker.has_fault(FaultKind::WithholdData) {
+            actions.iter_mut().for_each(withholding::attract_load);
+            self.withhold_actions(
+                now,
+                FaultKind::WithholdData,
+                &mut actions,
+                |attacker, action, _| withholding::split_off_victims(attacker, action),
+            );
+        }
+        if let Some(audience) = self.attacker.faults.get_ack_audience() {
+            let audience = (audience, self.leader_tracker.get_leader(now, &self.replica));
+            self.withhold_actions(
+                now,
+                FaultKind::WithholdAcks,
+                &mut actions,
+                |attacker, action, output| {
+                    withholding::split_off_acks(attacker, audience, action, output)
+                },
+            );
+        }
+        let attacker = &mut self.attacker;
         self.vote_delay.delay_votes(now, attacker, &self.replica, &mut actions);
         if attacker.is_flooding() {
             self.flooder.add_traffic(now, attacker, &mut actions);

@@ -1,4 +1,4 @@
-//! `mute`, `slow_votes`, `slow_fast_path` and `slow_rounds`.
+//! `mute`, `withhold_signatures`, `slow_votes`, `slow_fast_path` and `slow_rounds`.
 
 use std::collections::BTreeMap;
 
@@ -48,6 +48,15 @@ impl VoteDelay {
         if faults.has_fault(FaultKind::Mute) {
             actions.retain(|action| get_vote_epoch(action).is_none());
         }
+        if faults.has_fault(FaultKind::WithholdSignatures) {
+            use PeerMessage::{EarlyReceipt, HeaderSignature};
+            actions.retain(|action| {
+                !matches!(
+                    action,
+                    Action::Send { message: HeaderSignature(_) | EarlyReceipt(_), .. }
+                )
+            });
+        }
         let vote_delay = faults.get_delay(FaultKind::SlowVotes);
         let fast_path_delay = faults.get_delay(FaultKind::SlowFastPath);
         let round_delay = faults.get_delay(FaultKind::SlowRounds);
@@ -59,9 +68,7 @@ impl VoteDelay {
                         .max(fast_path_delay.filter(|_| self.needs_every_vote(now, replica, epoch)))
                 });
                 match delay {
-                    Some(delay) => {
-                        self.delayed_actions.entry(now + delay).or_default().push(action)
-                    }
+                    Some(delay) => self.delay_action(now + delay, action),
                     None => output.push(action),
                 }
             });
@@ -71,6 +78,10 @@ impl VoteDelay {
         {
             actions.append(&mut entry.remove());
         }
+    }
+
+    pub fn delay_action(&mut self, release_at: Micros, action: Action) {
+        self.delayed_actions.entry(release_at).or_default().push(action);
     }
 
     /// Returns whether one late voter takes the protocol of `epoch` off its best path.

@@ -15,12 +15,40 @@ pub struct Fault {
     pub at_s: f64,
     /// By default the fault ends with its phase.
     pub for_s: Option<f64>,
-    /// Present exactly for the `slow_` kinds other than `slow_host`.
+    /// Required for the `slow_` kinds other than `slow_host`. With it, `withhold_data` and
+    /// `withhold_acks` send this late what they would withhold.
     pub delay_ms: Option<f64>,
     /// Present exactly for `lie_metrics`.
     pub strategy: Option<FalsificationStrategy>,
     /// Present exactly for `slow_host`.
     pub cpu_percent: Option<f64>,
+    /// Valid only for `withhold_data`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub victims: Option<VictimChoice>,
+    /// Present exactly for `withhold_acks`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub audience: Option<AckAudience>,
+}
+
+/// Which f correct replicas a member with `withhold_data` keeps its batches from.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VictimChoice {
+    /// They differ between the colluders.
+    #[default]
+    Own,
+    Shared,
+    Rotating,
+}
+
+/// Which correct replicas get the acks and announcements of a member with `withhold_acks`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AckAudience {
+    Leader,
+    /// The first f.
+    Minority,
+    Nobody,
 }
 
 /// The CPU time of a slow host: it runs at the start of each period, and is stopped for the rest.
@@ -62,6 +90,8 @@ impl Fault {
             delay_ms: None,
             strategy: None,
             cpu_percent: None,
+            victims: None,
+            audience: None,
         }
     }
 }
@@ -94,6 +124,8 @@ pub enum FaultKind {
     SkipAdmission,
     ReplaceKeys,
     ProposeUncertified,
+    WithholdAcks,
+    WithholdSignatures,
 }
 
 impl FaultKind {
@@ -107,6 +139,11 @@ impl FaultKind {
                 | Self::SlowFastPath
                 | Self::SlowRounds
         )
+    }
+
+    /// Returns whether the fault may have a `delay_ms`.
+    pub fn permits_delay(self) -> bool {
+        self.has_delay() || matches!(self, Self::WithholdData | Self::WithholdAcks)
     }
 
     /// Returns whether the replica's process is down during the fault.

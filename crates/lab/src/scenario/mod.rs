@@ -14,7 +14,10 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
-pub use fault::{CpuShare, FalsificationStrategy, Fault, FaultKind, FaultTargets, ScheduledFault};
+pub use fault::{
+    AckAudience, CpuShare, FalsificationStrategy, Fault, FaultKind, FaultTargets, ScheduledFault,
+    VictimChoice,
+};
 pub use options::ScenarioOptions;
 
 /// A parsed scenario file.

@@ -144,8 +144,20 @@ impl Scenario {
         check_range("for_s", fault.for_s, DURATION_S)?;
         check_range("delay_ms", fault.delay_ms, DELAY_MS)?;
         ensure!(
-            fault.delay_ms.is_some() == fault.kind.has_delay(),
-            "delay_ms is required for slow_leader, slow_votes, slow_lanes and slow_fast_path, and valid for no other kind"
+            if fault.delay_ms.is_some() {
+                fault.kind.permits_delay()
+            } else {
+                !fault.kind.has_delay()
+            },
+            "delay_ms is required for slow_leader, slow_votes, slow_lanes, slow_fast_path and slow_rounds, and otherwise valid only for withhold_data and withhold_acks"
+        );
+        ensure!(
+            fault.victims.is_none() || fault.kind == FaultKind::WithholdData,
+            "victims is valid only for withhold_data"
+        );
+        ensure!(
+            fault.audience.is_some() == (fault.kind == FaultKind::WithholdAcks),
+            "audience is required for withhold_acks, and valid for no other kind"
         );
         check_range("cpu_percent", fault.cpu_percent, 1.0..=100.0)?;
         ensure!(

@@ -1,21 +1,28 @@
 //! Checks that an ack names a valid batch, and follows the sync of the form that it stands for.
+//! A vote needs the same of its sender, or a quorum of such acks, which an announcement always needs.
 
 use std::collections::BTreeMap;
 
+use wulan_mempool::TaggedAcks;
 use wulan_types::{
-    Batch, BatchId, Cut, Digest, Record, ReplicaId, ReplicaSet, Tip, get_fault_bound,
+    Batch, BatchId, Cut, Digest, Record, ReplicaId, ReplicaSet, Tip, get_fault_bound, get_quorum,
 };
 
 use super::check::{CheckResult, require};
 use super::storage::DiskModel;
 
+#[derive(Default)]
 struct LoggedBatch {
-    parent_digest: Digest,
+    /// `None` if only a child is logged. An ack of the child counts for it at replicas that have yet to
+    /// execute its position.
+    parent_digest: Option<Digest>,
     /// Whether it is partially replicated, and no replica has logged a valid full form.
     is_unverified: bool,
     /// The members that have acked it or a descendant, or voted for either, or may have done so
     /// while they were faulty.
     supporters: ReplicaSet,
+    /// The same without votes.
+    ackers: ReplicaSet,
 }
 
 pub(super) struct AckCheck {
@@ -24,6 +31,8 @@ pub(super) struct AckCheck {
     /// The position of the latest batch of each lane in the chain.
     executed_positions: Vec<u64>,
     faulty_members: ReplicaSet,
+    /// That of the latest announcement of a correct member, for forgers.
+    pub generation_digest: u64,
 }
 
 impl AckCheck {
@@ -33,6 +42,7 @@ impl AckCheck {
             lanes,
             executed_positions: vec![0; replica_count],
             faulty_members: ReplicaSet::default(),
+            generation_digest: 0,
         }
     }
 
@@ -45,15 +55,20 @@ impl AckCheck {
         if self.faulty_members.contains(member) {
             self.faulty_members.remove(member);
             let batches = self.lanes.iter_mut().flat_map(BTreeMap::values_mut);
-            batches.for_each(|batch| _ = batch.supporters.insert(member));
+            for batch in batches {
+                batch.supporters.insert(member);
+                batch.ackers.insert(member);
+            }
         }
     }
 
     pub fn record_batch(&mut self, batch: &Batch, is_unverified: bool) {
         if let Some(lane) = self.lanes.get_mut(usize::from(batch.id.lane)) {
-            let (parent_digest, supporters) = (batch.header.value.parent, ReplicaSet::default());
-            let logged = LoggedBatch { parent_digest, supporters, is_unverified };
-            lane.entry(batch.id.get_tip()).or_insert(logged).is_unverified &= is_unverified;
+            let (tip, digest) = (batch.id.get_tip(), batch.header.value.parent);
+            lane.entry(Tip { position: tip.position.saturating_sub(1), digest }).or_default();
+            let logged = lane.entry(tip).or_default();
+            let is_first = logged.parent_digest.replace(digest).is_none();
+            logged.is_unverified = is_unverified && (is_first || logged.is_unverified);
         }
     }
 
@@ -62,15 +77,24 @@ impl AckCheck {
     }
 
     pub fn record_vote(&mut self, voter: ReplicaId, cut: &Cut) {
-        (0..).zip(&cut.tips).for_each(|(lane, &tip)| self.record_support(voter, lane, tip));
+        (0..).zip(&cut.tips).for_each(|(lane, &tip)| {
+            self.record_support(voter, lane, tip, |batch| &mut batch.supporters)
+        });
     }
 
-    fn record_support(&mut self, member: ReplicaId, lane: ReplicaId, mut tip: Tip) {
+    fn record_support(
+        &mut self,
+        member: ReplicaId,
+        lane: ReplicaId,
+        mut tip: Tip,
+        get_members: fn(&mut LoggedBatch) -> &mut ReplicaSet,
+    ) {
         let Some(lane) = self.lanes.get_mut(usize::from(lane)) else { return };
         while let Some(batch) = lane.get_mut(&tip)
-            && batch.supporters.insert(member)
+            && get_members(batch).insert(member)
+            && let Some(digest) = batch.parent_digest
         {
-            tip = Tip { position: tip.position.saturating_sub(1), digest: batch.parent_digest };
+            tip = Tip { position: tip.position.saturating_sub(1), digest };
         }
     }
 
@@ -84,32 +108,97 @@ impl AckCheck {
             || possible_supporters.get_count() > get_fault_bound(self.lanes.len())
     }
 
-    /// Checks an ack message of the correct member `sender`. Each tag must name a logged batch.
-    pub fn check_message(
+    /// Returns whether a quorum may have acked `id`, or its position has executed.
+    fn is_available(&self, id: &BatchId) -> bool {
+        let batch = self.lanes[usize::from(id.lane)].get(&id.get_tip());
+        let mut ackers = batch.map(|batch| batch.ackers).unwrap_or_default();
+        ackers.insert(id.lane);
+        id.position <= self.executed_positions[usize::from(id.lane)]
+            || ackers.unite(self.faulty_members).get_count() >= get_quorum(self.lanes.len())
+    }
+
+    /// Checks that each batch that `cut` advances is synced at `voter` or available.
+    /// `get_lane_position` is slow, and also knows the positions that a closure or a rejoin has skipped.
+    pub fn check_vote(
+        &self,
+        voter: ReplicaId,
+        disk: &DiskModel,
+        cut: &Cut,
+        get_lane_position: impl Fn(ReplicaId) -> u64,
+    ) -> CheckResult {
+        for ((lane, batches), tip) in (0..).zip(&self.lanes).zip(&cut.tips) {
+            let mut id = BatchId { lane, position: tip.position, digest: tip.digest };
+            while !self.is_available(&id)
+                && disk.has_synced_share(&id, voter)
+                && let Some(digest) = batches[&id.get_tip()].parent_digest
+            {
+                id = BatchId { lane, position: id.position.saturating_sub(1), digest };
+            }
+            require!(
+                self.is_available(&id) || id.position <= get_lane_position(lane),
+                "voted for {id:?} before its sync, and without a quorum of acks"
+            );
+        }
+        Ok(())
+    }
+
+    pub fn check_announcements(
         &mut self,
         sender: ReplicaId,
         disk: &DiskModel,
-        acks: &[BatchId],
-        tags: &wulan_mempool::TaggedAcks,
+        tags: &TaggedAcks,
     ) -> CheckResult {
-        let mut acks = acks.to_vec();
+        for id in self.resolve_tags(tags)? {
+            // The sender counts its own ack, which may not have left yet.
+            let (batches, mut tip) = (&mut self.lanes[usize::from(id.lane)], id.get_tip());
+            while let Some(batch) = batches.get_mut(&tip)
+                && !batch.ackers.contains(sender)
+                && disk.has_synced_share(
+                    &BatchId { position: tip.position, digest: tip.digest, ..id },
+                    sender,
+                )
+            {
+                batch.ackers.insert(sender);
+                tip = Tip {
+                    position: tip.position - 1,
+                    digest: batch.parent_digest.unwrap_or_default(),
+                };
+            }
+            require!(self.is_available(&id), "announced {id:?} without a quorum of acks");
+        }
+        Ok(())
+    }
+
+    /// Each tag must name a logged batch or its parent.
+    fn resolve_tags(&self, tags: &TaggedAcks) -> Result<Vec<BatchId>, String> {
+        let mut ids = Vec::new();
         for tag in tags.list_tags() {
             let mut tips = self.lanes[usize::from(tag.lane)].keys().rev();
             let tip = tips.find(|tip| {
                 tag.find_position(tip.position) == tip.position && tag.matches_digest(&tip.digest)
             });
-            require!(
-                tip.is_some(),
-                "acked a batch of lane {} that no replica has logged",
-                tag.lane
-            );
-            acks.extend(tip.map(|&Tip { position, digest }| BatchId {
-                lane: tag.lane,
-                position,
-                digest,
-            }));
+            let &Tip { position, digest } = tip.ok_or_else(|| {
+                format!("named a batch of lane {} that no replica has logged", tag.lane)
+            })?;
+            ids.push(BatchId { lane: tag.lane, position, digest });
         }
-        self.check_acks(sender, disk, &acks)
+        Ok(ids)
+    }
+
+    /// Checks an ack message of the correct member `sender`.
+    pub fn check_message(
+        &mut self,
+        sender: ReplicaId,
+        disk: &DiskModel,
+        acks: &[BatchId],
+        tags: &TaggedAcks,
+    ) -> CheckResult {
+        let tagged = self.resolve_tags(tags)?;
+        for id in &tagged {
+            let is_logged = self.lanes[usize::from(id.lane)][&id.get_tip()].parent_digest.is_some();
+            require!(is_logged, "acked {id:?}, which no replica has logged");
+        }
+        self.check_acks(sender, disk, &[acks, &tagged].concat())
     }
 
     /// Checks the `acks` of the correct member `sender`. A synced compact form suffices only for a
@@ -144,7 +233,8 @@ impl AckCheck {
                 batch.is_none_or(|batch| !batch.is_unverified),
                 "acked {id:?}, which no replica has verified"
             );
-            self.record_support(sender, id.lane, id.get_tip());
+            self.record_support(sender, id.lane, id.get_tip(), |batch| &mut batch.supporters);
+            self.record_support(sender, id.lane, id.get_tip(), |batch| &mut batch.ackers);
         }
         Ok(())
     }
@@ -170,6 +260,26 @@ mod tests {
         let child = log_batch(&mut check, first.get_tip(), 3);
         check.check_acks(1, &DiskModel::default(), &[child]).unwrap();
         assert_eq!([first, fork].map(|id| check.is_weakly_certified(2, &id)), [true, false]);
+    }
+
+    #[test]
+    fn vote_needs_the_own_synced_chain_or_a_quorum_of_acks() {
+        let (mut check, mut disk) = (AckCheck::new(4), DiskModel::default());
+        let keyring = TestCluster::new(4).create_keyring(0);
+        let parent = Batch::sign(&keyring, Tip::default(), 1, Vec::new(), Vec::new());
+        let child = Batch::sign(&keyring, parent.id.get_tip(), 2, Vec::new(), Vec::new());
+        [&parent, &child].into_iter().for_each(|batch| check.record_batch(batch, false));
+        let cut = Cut { tips: vec![child.id.get_tip()], ..Cut::default() };
+        let may_vote = |check: &AckCheck, disk: &_| check.check_vote(3, disk, &cut, |_| 0).is_ok();
+        disk.append_record(Record::Batch(child.into()), &mut Default::default()).unwrap();
+        let unsynced_disk = disk.clone();
+        disk.sync_records(1);
+        check.check_acks(1, &DiskModel::default(), &[parent.id]).unwrap();
+        check.record_vote(2, &cut);
+        assert!(!may_vote(&check, &disk), "the parent has two acks and a vote");
+        check.check_acks(2, &DiskModel::default(), &[parent.id]).unwrap();
+        assert!(may_vote(&check, &disk));
+        assert!(!may_vote(&check, &unsynced_disk));
     }
 
     #[test]

@@ -371,6 +371,14 @@ impl Invariants {
             PeerMessage::Mempool(wulan_mempool::Message::Acks { acks, tags, .. }) => {
                 self.acks.check_message(sender, disk, acks, tags)
             }
+            PeerMessage::Mempool(wulan_mempool::Message::Announcements {
+                tags,
+                generation_digest,
+                ..
+            }) => {
+                self.acks.generation_digest = *generation_digest;
+                self.acks.check_announcements(sender, disk, tags)
+            }
             PeerMessage::SnapshotSignature(signature) => {
                 let height = signature.height;
                 require!(
@@ -388,16 +396,6 @@ impl Invariants {
                 certificate.map_or(Ok(()), |certificate| {
                     self.choices.add_certificate(*epoch, certificate)
                 })?;
-                // A leader proposes certified tips without their batches, and casts no prepare vote.
-                if let Message::Vote(vote) = message
-                    && vote.value.kind == VoteKind::Prepare
-                    && let Some(cut) = self.choices.find_cut(*epoch, &vote.value.digest)
-                {
-                    require!(
-                        !disk.has_unsynced_tip(cut),
-                        "sent {vote:?} before the sync of its batches"
-                    );
-                }
                 if let Message::Round(header) = message
                     && header.vote.signer == sender
                     && let Some(id) = header.content.tips.iter().find(|id| id.lane == sender)
@@ -420,6 +418,26 @@ impl Invariants {
             }
             _ => Ok(()),
         }
+    }
+
+    /// Checks that a prepare vote or a proposal of the correct `sender` rests on its disk or on a quorum's.
+    pub fn check_voted_batches(
+        &self,
+        sender: ReplicaId,
+        disk: &DiskModel,
+        message: &PeerMessage,
+        get_lane_position: impl Fn(ReplicaId) -> u64,
+    ) -> Result<(), String> {
+        let PeerMessage::Consensus { epoch, message } = message else { return Ok(()) };
+        let cut = match message {
+            Message::Vote(vote) if vote.value.kind == VoteKind::Prepare => {
+                self.choices.find_cut(*epoch, &vote.value.digest)
+            }
+            Message::Proposal(proposal) if proposal.vote.signer == sender => Some(&*proposal.cut),
+            Message::Block(block) if block.vote.signer == sender => Some(&*block.cut),
+            _ => None,
+        };
+        cut.map_or(Ok(()), |cut| self.acks.check_vote(sender, disk, cut, get_lane_position))
     }
 
     fn check_vote(&mut self, signer: ReplicaId, vote: &Vote) -> Result<(), String> {

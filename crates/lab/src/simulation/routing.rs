@@ -94,6 +94,14 @@ impl<'a> Router<'a> {
         if !is_faulty || (is_ack && !machine.is_byzantine) {
             world.invariants.check_message(from, &machine.disk.model, &message)?;
         }
+        if !is_faulty {
+            let get_lane_position = |lane: ReplicaId| {
+                let status = machine.get_status(world.queue.now);
+                status.map_or(0, |status| status.members[usize::from(lane)].lane_position)
+            };
+            let disk = &machine.disk.model;
+            world.invariants.check_voted_batches(from, disk, &message, get_lane_position)?;
+        }
         if machine.isolation_count > 0 {
             return Ok(());
         }

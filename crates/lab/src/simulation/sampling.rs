@@ -88,6 +88,19 @@ fn has_gateways(seed: u64) -> bool {
     seed % 11 < 4
 }
 
+/// Lists the faults that make a withholder's batches look available to only some members, and make
+/// every other vote necessary. `variant` decides, so that all other choices of a plan stay as they were.
+fn list_companions(fault: &Fault, variant: u64) -> Vec<Fault> {
+    use crate::scenario::AckAudience::{Leader, Minority};
+    if !matches!(fault.kind, FaultKind::WithholdData | FaultKind::WithholdFullForms) {
+        return Vec::new();
+    }
+    let create_fault = |kind| Fault::new(kind, fault.replicas.clone());
+    let audience = [None, Some(Leader), Some(Minority)][(variant % 3) as usize];
+    let selective = audience.map(|_| Fault { audience, ..create_fault(FaultKind::WithholdAcks) });
+    selective.into_iter().chain((variant % 2 == 1).then(|| create_fault(FaultKind::Mute))).collect()
+}
+
 /// Returns the plan of `seed`.
 pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     let rng = ChaCha8Rng::seed_from_u64(seed);
@@ -434,6 +447,14 @@ impl PlanSampler {
             let start = self.rng.random_range(0..self.duration) * self.rng.random_range(0..=1);
             let end = self.choose_item(&[self.duration, NEVER]);
             let (start, end) = if is_permanent { (start / 4, NEVER) } else { (start, end) };
+            if let DisruptionKind::Fault { fault, .. } = &kind {
+                let companions = list_companions(fault, self.duration / MILLISECOND).into_iter();
+                self.disruptions.extend(companions.map(|fault| Disruption {
+                    start,
+                    end,
+                    kind: fault.into(),
+                }));
+            }
             self.disruptions.push(Disruption { start, end, kind });
         }
     }

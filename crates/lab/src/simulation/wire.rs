@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use wulan_consensus::Message;
+use wulan_mempool::Message::{Acks, Announcements};
 use wulan_replica::PeerMessage;
 use wulan_types::{Block, Entry, decode, encode, encode_into};
 
@@ -21,7 +22,7 @@ fn is_routine(message: &PeerMessage) -> bool {
             message,
             Message::Vote(_) | Message::Proposal(_) | Message::Block(_) | Message::Round(_)
         ),
-        PeerMessage::Mempool(wulan_mempool::Message::Acks { .. })
+        PeerMessage::Mempool(Acks { .. } | Announcements { .. })
         | PeerMessage::HeaderSignature(_)
         | PeerMessage::EarlyReceipt(_)
         | PeerMessage::Progress(_) => true,

@@ -334,14 +334,18 @@ fn block_that_commits_after_a_stall_has_a_current_time() {
     assert!(header.ledger_time + 2 * SECOND > time, "the receipt is dated before the stall");
 }
 
-/// Returns the view changes of a run with permitted clocks, in which member 3 hears only the leader.
+/// Returns the view changes of a run with permitted clocks, in which one member hears only the leader.
 fn count_view_changes_with_skewed_clocks(rules_version: u16) -> u64 {
     let mut plan = create_phased_plan(4, &[(10 * SECOND, 50.0)]);
     plan.parameters.rules_version = Some(rules_version);
     for (replica, offset_us) in (0..).zip([900_000, 900_000, -900_000, 900_000]) {
         add_disruption(&mut plan, 0..NEVER, DisruptionKind::ClockSkew { replica, offset_us });
     }
-    for (senders, receivers) in [(&[3][..], &[1, 2][..]), (&[1, 2], &[3])] {
+    let epochs = run_plan(&plan, false).summary.epochs;
+    let leader = epochs.iter().rfind(|epoch| epoch.start_s < 1.0).unwrap().leader.unwrap();
+    let isolated = [if leader == 3 { 0 } else { 3 }];
+    let others = Vec::from_iter((0..4).filter(|&id| id != leader && id != isolated[0]));
+    for (senders, receivers) in [(&isolated[..], &others[..]), (&others, &isolated)] {
         add_disruption(
             &mut plan,
             SECOND..10 * SECOND,

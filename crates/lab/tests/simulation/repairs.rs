@@ -246,7 +246,7 @@ fn control_ack_of_a_retired_key_with_its_own_incarnation_certifies_no_forged_bat
 /// Member 1 acks a forged batch under its next incarnation, and rejoins with the same keys. The ack
 /// arrives afterwards, when member 0 is the only faulty one.
 #[test]
-#[should_panic(expected = "with an invalid signature")]
+#[should_panic(expected = "without a quorum of acks")]
 fn ack_that_a_liar_made_in_advance_ends_with_its_rejoin() {
     let mut plan =
         create_repair_plan(4, RepairKind::Rejoin, &[(1, FIRST_REPAIR_START)], 3 * SECOND);

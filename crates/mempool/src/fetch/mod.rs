@@ -165,7 +165,13 @@ impl Fetcher {
         let sources = if missing.need == Some(Need::Announced) {
             context.is_peer(lane.owner).then_some(lane.owner).into_iter().collect()
         } else {
-            self.choose_sources(context, peer_table, lane.owner, &missing.acks, &missing.fetch)
+            self.choose_sources(
+                context,
+                peer_table,
+                lane.owner,
+                &missing.support.acks,
+                &missing.fetch,
+            )
         };
         missing.response = Response { above_position: range.above_position, memory_bytes: 0 };
         self.start_attempt(context, peer_table, &mut missing.fetch, sources, range);

@@ -1,7 +1,8 @@
 //! Gets the own shard of a coded batch: from its owner, or by decoding other members' shards.
 //!
 //! Decoding downloads k shards for one. So it starts at once only if the owner is unresponsive. While
-//! its messages still arrive, the shard is probably queued, and a rate limit applies.
+//! its messages still arrive, the shard is probably queued, and a rate limit applies. That limit
+//! always applies unless a vote waits, so a lane that withholds shards slows only itself.
 
 use std::sync::Arc;
 
@@ -20,6 +21,9 @@ use crate::{CodingTask, Output};
 const MAX_TIMEOUT_COUNT: u64 = 4;
 /// The size of k usual shard forms, in multiples of the full form.
 const RECOVERY_SIZE_FACTOR: usize = 3;
+/// An available batch needs no own shard, and usually executes first. But restarts can erase the
+/// announcements of a tip that a peer still awaits, and only new acks replace them.
+const AVAILABLE_RECOVERY_DELAY: Micros = SECOND;
 const MAX_BACK_OFF: Micros = 30 * SECOND;
 
 impl Fetcher {
@@ -32,9 +36,12 @@ impl Fetcher {
     ) -> Micros {
         let mut next_due_at = Micros::MAX;
         let timeout = context.timing.get_fetch_timeout(0);
-        for pending in lane.batches.values_mut() {
-            let is_needed =
-                pending.is_admitted && (pending.is_awaited || !context.inputs.is_catching_up);
+        // An ancestor that arrives after its awaited descendant is not marked.
+        let highest_awaited = lane.batches.iter().rfind(|(_, pending)| pending.is_awaited);
+        let awaited_position = highest_awaited.map_or(0, |(tip, _)| tip.position);
+        for (tip, pending) in &mut lane.batches {
+            let is_awaited = tip.position <= awaited_position;
+            let is_needed = pending.is_admitted && (is_awaited || !context.inputs.is_catching_up);
             if !is_needed || !pending.needs_payload() {
                 continue;
             }
@@ -51,17 +58,25 @@ impl Fetcher {
             if pending.has_enough_shards || !may_be_decodable(context, pending) {
                 continue;
             }
-            let max_timeout_count = match pending.certified_at {
-                _ if lane.ordering.is_delayed => 0,
-                // Unless some of the ackers withhold their votes, the batch has executed by then.
-                Some(_) => 1,
-                None => MAX_TIMEOUT_COUNT,
-            };
+            let is_available = pending.support.is_available();
             let reserved = &mut self.reserved_recovery[usize::from(lane.owner)];
-            let recovery_at = (pending.stored_at + timeout)
-                .max(self.early_recovery.get_ready_at().min(reserved.get_ready_at()))
-                .min(pending.stored_at + max_timeout_count * timeout)
-                .min(context.get_silence_time(lane.owner));
+            let limited_at = (pending.stored_at + timeout)
+                .max(self.early_recovery.get_ready_at().min(reserved.get_ready_at()));
+            // Without announcements, one replica's quorum of acks obliges all to store the batch.
+            let is_urgent = !context.has_announcements || (is_awaited && !is_available);
+            let recovery_at = if is_urgent {
+                let max_timeout_count = match is_available {
+                    _ if lane.ordering.is_delayed => 0,
+                    true => 1,
+                    false => MAX_TIMEOUT_COUNT,
+                };
+                (limited_at.min(pending.stored_at + max_timeout_count * timeout))
+                    .min(context.get_silence_time(lane.owner))
+            } else if is_available {
+                limited_at.max(pending.stored_at + AVAILABLE_RECOVERY_DELAY + 4 * timeout)
+            } else {
+                limited_at
+            };
             if recovery_at.max(get_retry_time(pending)) <= context.now {
                 let byte_count = RECOVERY_SIZE_FACTOR * pending.batch.get_full_length();
                 let cost = compute_cost(byte_count, context.config.fetch_bytes_per_s / 4);
@@ -150,7 +165,7 @@ impl Fetcher {
 /// a faulty owner can fill its window with batches that never decode.
 fn get_retry_time(pending: &PendingBatch) -> Micros {
     let fetch = &pending.shard_fetch;
-    if fetch.attempt_count < 2 || pending.is_awaited || pending.certified_at.is_some() {
+    if fetch.attempt_count < 2 || pending.is_awaited || pending.support.is_available() {
         return fetch.due_at;
     }
     fetch.due_at + fetch.due_at.saturating_sub(pending.stored_at).min(MAX_BACK_OFF)

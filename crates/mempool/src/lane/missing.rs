@@ -1,8 +1,8 @@
 //! Batches that are known by digest but not held.
 
-use wulan_types::{Author, Batch, Micros, ReplicaId, Tally, Threshold, Tip};
+use wulan_types::{Author, Batch, Micros, ReplicaId, Threshold, Tip};
 
-use super::{Lane, get_parent_tip, get_tip_range};
+use super::{Lane, Support, get_parent_tip, get_tip_range};
 use crate::config::{MAX_RESPONSE_MEMORY, compute_batch_memory};
 use crate::context::Context;
 
@@ -31,7 +31,7 @@ pub struct Response {
 }
 
 pub struct MissingBatch {
-    pub acks: Tally,
+    pub support: Support,
     pub need: Option<Need>,
     pub has_child: bool,
     pub fetch: FetchAttempts,
@@ -41,7 +41,7 @@ pub struct MissingBatch {
 impl MissingBatch {
     /// Returns whether only a proposal, if anything, names this batch.
     pub fn is_unreferenced(&self, context: &Context) -> bool {
-        self.acks.get_members(&context.generations).is_empty()
+        self.support.acks.get_members(&context.generations).is_empty()
             && !self.has_child
             && self.need != Some(Need::Blocking)
     }
@@ -65,7 +65,7 @@ impl Lane {
             self.record_new_tip(tip);
         }
         self.missing.entry(tip).or_insert_with(|| MissingBatch {
-            acks: Tally::default(),
+            support: Support::default(),
             need: None,
             has_child: false,
             fetch: FetchAttempts::default(),
@@ -82,6 +82,8 @@ impl Lane {
         let delay = if need == Need::Announced {
             // The transport's own retransmission is faster than a fetch from the owner.
             timing.get_fetch_timeout(1)
+        } else if self.is_withholding(context.now) {
+            0
         } else {
             timing.get_fetch_delay()
         };
@@ -121,14 +123,14 @@ impl Lane {
         }
     }
 
-    pub(super) fn record_missing_ack(&mut self, context: &Context, author: Author, tip: Tip) {
+    pub(super) fn record_missing_ack(&mut self, context: &mut Context, author: Author, tip: Tip) {
         let (generations, acker) = (&context.generations, author.member);
         // Nothing would bound the entries without an ack.
         if !generations.is_current(author) {
             return;
         }
         let missing = self.track_missing(tip);
-        if !missing.acks.add_statement(generations, author, ()) {
+        if !missing.support.acks.add_statement(generations, author, ()) {
             return;
         }
         // The attempts that have failed say nothing about a new source, so their back-off ends.
@@ -137,16 +139,14 @@ impl Lane {
             wulan_types::mark_coverage("new_ack_ends_fetch_backoff", due_at < missing.fetch.due_at);
             missing.fetch.due_at = missing.fetch.due_at.min(due_at);
         }
-        let (acks, due_at) = (missing.acks.clone(), missing.fetch.due_at);
+        let (acks, due_at) = (missing.support.acks.clone(), missing.fetch.due_at);
         self.fetch_at = self.fetch_at.min(due_at);
         if acks.reaches_threshold(generations, Threshold::BatchValidity) {
             self.require_batch(context, tip, Need::WeaklyCertified);
         } else if acker == self.owner {
             self.require_batch(context, tip, Need::Announced);
         }
-        if acks.equals_threshold(generations, Threshold::BatchAvailability) {
-            self.ordering.record_certified(context.now, tip);
-        }
+        self.review_support(context, tip);
         let unresolved = &mut self.unresolved_acks[usize::from(acker)];
         unresolved.push_back(tip);
         if unresolved.len() > MAX_UNRESOLVED_ACKS
@@ -159,14 +159,17 @@ impl Lane {
     pub(super) fn revise_missing_batches(&mut self, context: &Context, acker: ReplicaId) {
         self.unresolved_acks[usize::from(acker)].clear();
         self.missing.retain(|_, missing| {
-            let had_ack = missing.acks.remove_statement(acker);
+            let had_ack = missing.support.acks.remove_statement(acker);
             if had_ack
                 && !missing.has_child
                 && missing.need == Some(Need::WeaklyCertified)
-                && !missing.acks.reaches_threshold(&context.generations, Threshold::BatchValidity)
+                && !missing
+                    .support
+                    .acks
+                    .reaches_threshold(&context.generations, Threshold::BatchValidity)
             {
                 // No correct replica need hold it any more, but an owner that has acked it still may.
-                let ackers = missing.acks.get_members(&context.generations);
+                let ackers = missing.support.acks.get_members(&context.generations);
                 missing.need = ackers.contains(self.owner).then_some(Need::Announced);
                 wulan_types::mark_coverage(
                     "retracted_ack_resets_fetch",
@@ -185,7 +188,7 @@ impl Lane {
     fn forget_missing_ack(&mut self, context: &Context, acker: ReplicaId, tip: Tip) {
         // The acks of a held child are not repeated, so its parent keeps them.
         if let Some(missing) = self.missing.get_mut(&tip).filter(|missing| !missing.has_child) {
-            missing.acks.remove_statement(acker);
+            missing.support.acks.remove_statement(acker);
             if missing.is_unreferenced(context) {
                 self.missing.remove(&tip);
             }
@@ -210,8 +213,11 @@ impl Lane {
         if need >= Need::WeaklyCertified {
             self.mark_weakly_certified(context, tip);
         }
-        let ackers = resolved.map(|missing| missing.acks.get_members(&context.generations));
-        for acker in ackers.unwrap_or_default().list_members() {
+        let support = resolved.map(|missing| missing.support).unwrap_or_default();
+        for member in support.announcements.get_members(&context.generations).list_members() {
+            self.record_announcement(context, context.generations.get_author(member), tip);
+        }
+        for acker in support.acks.get_members(&context.generations).list_members() {
             self.record_ack(context, context.generations.get_author(acker), tip);
         }
     }

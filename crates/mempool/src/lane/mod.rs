@@ -1,12 +1,16 @@
 //! One lane's pending batches and the acks for them.
 //!
-//! A batch is *weakly certified* once a correct replica is known to have acked it, and *certified* once a
-//! quorum has. A lying owner can fork its lane, so batches are keyed by position and digest.
+//! A batch is *weakly certified* once a correct replica is known to have acked it, *available* once f + 1
+//! are, and *certified* once all will know that. A lying owner can fork its lane, so batches are keyed
+//! by position and digest.
 
 mod missing;
 mod ordering;
 mod pipeline;
+mod repetition;
+mod support;
 mod tags;
+mod tip_queue;
 mod verifiers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -15,13 +19,15 @@ use std::sync::Arc;
 
 use wulan_types::{
     Author, Availability, Batch, BatchForm, BatchHeader, BatchId, Digest, Evidence, Micros,
-    RateLimiter, ReplicaId, SECOND, Signed, Tally, Threshold, Tip, get_incarnation,
+    RateLimiter, ReplicaId, SECOND, Signed, Threshold, Tip, get_incarnation,
 };
 
 pub use self::missing::FetchAttempts;
 pub use self::missing::{MissingBatch, Need, Response};
 pub use self::ordering::OrderingState;
 pub use self::pipeline::{Durability, Validity};
+use self::repetition::RepetitionState;
+pub use self::support::Support;
 use self::tags::TagState;
 pub use self::verifiers::{get_verifier_count, list_verifier_candidates};
 use crate::config::compute_batch_memory;
@@ -36,6 +42,8 @@ const MAX_POSITION_DISTANCE: u64 = 1 << 17;
 const RECEIVE_BURST: Micros = SECOND;
 /// How long after evidence of a fork further forks go unreported.
 const EVIDENCE_INTERVAL: Micros = 2 * SECOND;
+/// How long a lane counts as withholding after a batch of it has come without the own share.
+const WITHHOLDING_DURATION: Micros = SECOND;
 
 /// A pending batch in memory.
 pub struct PendingBatch {
@@ -43,12 +51,13 @@ pub struct PendingBatch {
     /// A copy from the header, which saves each ack a cache miss.
     parent_digest: Digest,
     pub stored_at: Micros,
-    pub acks: Tally,
+    pub support: Support,
     pub durability: Durability,
     pub validity: Validity,
     pub is_weakly_certified: bool,
-    /// It and its pending ancestors are valid and have log records, which may not be synced.
-    pub is_logged: bool,
+    /// It and its ancestors above the highest available one are valid, and the log has the own shares.
+    /// Those may not be synced.
+    permits_vote: bool,
     pub is_acked: bool,
     /// Whether it has passed the rate limits, as have all its pending ancestors.
     pub is_admitted: bool,
@@ -63,8 +72,6 @@ pub struct PendingBatch {
     pub shard_fetch: FetchAttempts,
     pub has_enough_shards: bool,
     acked_at: Option<Micros>,
-    /// When its acks last reached a quorum.
-    pub certified_at: Option<Micros>,
 }
 
 /// Whether a link that claims to be the owner's may still belong to the holder of a retired key.
@@ -105,10 +112,9 @@ pub struct Lane {
     latest_assignment: Option<(Micros, bool)>,
     throttle: RateLimiter,
     evidence_at: Micros,
-    /// The executed position at the previous repetition of acks.
-    refreshed_position: u64,
-    /// How many acks above the lowest ones the current round of repetitions has covered.
-    repeated_ack_count: usize,
+    repetition: RepetitionState,
+    /// Until then the owner counts as withholding its batches from this replica.
+    withholds_until: Micros,
 }
 
 pub fn get_parent_tip(batch: &Batch) -> Tip {
@@ -124,7 +130,7 @@ pub fn contains_share(batch: &Batch, member: ReplicaId) -> bool {
     batch.contains_form(BatchForm::Shard(member as u8))
 }
 
-/// Returns whether `batch` is the compact form of a coded batch, which no acks make votable.
+/// Returns whether `batch` is the compact form of a coded batch.
 pub fn lacks_shard(batch: &Batch) -> bool {
     batch.get_form() == BatchForm::Compact
 }
@@ -141,18 +147,6 @@ pub fn get_tip_range(first: u64, last: u64) -> RangeInclusive<Tip> {
         position: last,
         digest: Digest([u8::MAX; 32]),
     }
-}
-
-fn find_acks<'a>(
-    batches: &'a BTreeMap<Tip, PendingBatch>,
-    missing: &'a BTreeMap<Tip, MissingBatch>,
-    tip: Tip,
-) -> Option<&'a Tally> {
-    batches.get(&tip).map(|pending| &pending.acks).or_else(|| Some(&missing.get(&tip)?.acks))
-}
-
-fn is_quorum(context: &Context, acks: &Tally) -> bool {
-    acks.reaches_threshold(&context.generations, Threshold::BatchAvailability)
 }
 
 impl Lane {
@@ -179,8 +173,8 @@ impl Lane {
             latest_assignment: None,
             throttle: RateLimiter::new(RECEIVE_BURST),
             evidence_at: 0,
-            refreshed_position: progress.executed.position,
-            repeated_ack_count: 0,
+            repetition: RepetitionState::new(progress.executed.position),
+            withholds_until: 0,
         }
     }
 
@@ -208,6 +202,15 @@ impl Lane {
 
     pub fn is_pending(&self, tip: Tip) -> bool {
         tip.position > self.executed.position
+    }
+
+    pub fn is_withholding(&self, now: Micros) -> bool {
+        now < self.withholds_until
+    }
+
+    /// Notes that a batch has come without the own share, or that the owner's copy was merely late.
+    pub fn set_withholding(&mut self, now: Micros, is_withholding: bool) {
+        self.withholds_until = if is_withholding { now + WITHHOLDING_DURATION } else { 0 };
     }
 
     /// Lists the held batches at `position`.
@@ -266,11 +269,11 @@ impl Lane {
                 .any(|request| request.operation.is_oversized(self.acked_positions.len())),
             batch,
             stored_at: now,
-            acks: Tally::default(),
+            support: Support::default(),
             durability: Durability::default(),
             validity: Validity::Unknown,
             is_weakly_certified: false,
-            is_logged: false,
+            permits_vote: false,
             is_acked: false,
             is_admitted: false,
             is_awaited: false,
@@ -279,7 +282,6 @@ impl Lane {
             shard_fetch: FetchAttempts { due_at: now, ..FetchAttempts::default() },
             has_enough_shards: false,
             acked_at: None,
-            certified_at: None,
         };
         self.batches.insert(tip, pending);
         self.unacked.insert(tip);
@@ -329,12 +331,12 @@ impl Lane {
             let Some(pending) = self.batches.get_mut(&tip) else {
                 return self.record_missing_ack(context, acker, tip);
             };
-            let (acks, generations) = (&mut pending.acks, &context.generations);
+            let (acks, generations) = (&mut pending.support.acks, &context.generations);
             if !acks.add_statement(generations, acker, ()) {
                 return;
             }
             let parent = Tip { position: tip.position - 1, digest: pending.parent_digest };
-            if !pending.is_logged && lacks_shard(&pending.batch) {
+            if lacks_shard(&pending.batch) {
                 // The acker's shard may make the batch decodable, so the back-off ends.
                 let fetch = &mut pending.shard_fetch;
                 fetch.attempt_count = fetch.attempt_count.min(1);
@@ -343,22 +345,13 @@ impl Lane {
             }
             if acks.equals_threshold(generations, Threshold::BatchValidity) {
                 self.mark_weakly_certified(context, tip);
-            } else if acks.equals_threshold(generations, Threshold::BatchAvailability) {
-                pending.certified_at = Some(context.now);
-                self.ordering.record_certified(context.now, tip);
+            } else if !pending.support.is_certified
+                && acks.reaches_threshold(generations, Threshold::BatchAvailability)
+            {
+                self.review_support(context, tip);
             }
             tip = parent;
         }
-    }
-
-    /// Revises what rested on the acks of `acker`, which are void. A held batch that they proved
-    /// valid stays so, but a tip that has lost its quorum is no longer due.
-    pub fn handle_void_acks(&mut self, context: &Context, acker: ReplicaId) {
-        self.revise_missing_batches(context, acker);
-        self.ordering.retain_certified(|tip| {
-            find_acks(&self.batches, &self.missing, tip)
-                .is_some_and(|acks| is_quorum(context, acks))
-        });
     }
 
     /// Records that `tip` and its ancestors need no verification, and fetches the missing ones.
@@ -385,9 +378,9 @@ impl Lane {
         }
     }
 
-    /// Returns how long ago the lowest uncertified batch was acked here, or zero if it was not.
-    pub fn get_uncertified_age(&self, now: Micros) -> Micros {
-        let position = self.ordering.get_certified_position().max(self.executed.position);
+    /// Returns how long ago the lowest batch that is not available was acked here, or zero if it was not.
+    pub fn get_ack_wait(&self, now: Micros) -> Micros {
+        let position = self.ordering.available.get_position().max(self.executed.position);
         let forks = self.list_forks(position.saturating_add(1));
         forks
             .filter_map(|pending| pending.acked_at)
@@ -395,27 +388,22 @@ impl Lane {
             .map_or(0, |time| now.saturating_sub(time))
     }
 
-    /// Lists the held batches from `tip` down to the first certified one, without that.
-    fn list_uncertified_chain<'a>(
-        &'a self,
-        context: &'a Context,
+    /// Lists the held batches from `tip` down to the first that satisfies `is_proven`, without that.
+    fn list_unproven_chain(
+        &self,
         tip: Tip,
-    ) -> impl Iterator<Item = &'a Batch> {
+        is_proven: fn(&Support) -> bool,
+    ) -> impl Iterator<Item = &Batch> {
         let get_parent =
             |pending: &&PendingBatch| self.batches.get(&get_parent_tip(&pending.batch));
         std::iter::successors(self.batches.get(&tip), get_parent)
-            .take_while(|pending| !is_quorum(context, &pending.acks))
+            .take_while(move |pending| !is_proven(&pending.support))
             .map(|pending| &*pending.batch)
     }
 
-    /// Returns the highest tip in the chain of `tip` whose uncertified batches have at most `max_memory`.
-    pub fn limit_uncertified_memory(
-        &self,
-        context: &Context,
-        mut tip: Tip,
-        max_memory: usize,
-    ) -> Tip {
-        let chain = Vec::from_iter(self.list_uncertified_chain(context, tip));
+    /// Returns the highest tip in the chain of `tip` whose unavailable batches have at most `max_memory`.
+    pub fn limit_unavailable_memory(&self, mut tip: Tip, max_memory: usize) -> Tip {
+        let chain = Vec::from_iter(self.list_unproven_chain(tip, Support::is_available));
         let mut memory_bytes: usize = chain.iter().map(|batch| compute_batch_memory(batch)).sum();
         for batch in chain {
             if memory_bytes > max_memory {
@@ -426,15 +414,25 @@ impl Lane {
         tip
     }
 
-    /// Returns the lowest held batch of the chain of `tip` that may be undecodable: it is coded, and
-    /// neither certified nor an own full form. Voters ask only the owner for a full form.
-    pub fn find_unavailable_batch<'a>(
-        &'a self,
-        context: &'a Context,
+    /// Returns the lowest held batch of the chain of `tip` that may be undecodable.
+    pub fn find_unavailable_batch(&self, context: &Context, tip: Tip) -> Option<&Batch> {
+        self.find_unproven_batch(context, tip, Support::is_available)
+    }
+
+    /// Returns the lowest held batch of the chain of `tip` that a voter may have to decode.
+    pub fn find_uncertified_batch(&self, context: &Context, tip: Tip) -> Option<&Batch> {
+        self.find_unproven_batch(context, tip, |support| support.is_certified)
+    }
+
+    /// Considers only coded batches other than own full forms, for which voters ask only the owner.
+    fn find_unproven_batch(
+        &self,
+        context: &Context,
         tip: Tip,
-    ) -> Option<&'a Batch> {
-        let chain = self.list_uncertified_chain(context, tip);
+        is_proven: fn(&Support) -> bool,
+    ) -> Option<&Batch> {
         let is_own = self.owner == context.keyring.own_id;
+        let chain = self.list_unproven_chain(tip, is_proven);
         chain.filter(|batch| batch.is_coded() && !(is_own && batch.is_full())).last()
     }
 
@@ -446,19 +444,21 @@ impl Lane {
 
     /// Returns whether every correct member can get its share of the chain of `tip`.
     pub fn is_tip_available(&self, context: &Context, tip: Tip) -> bool {
-        find_acks(&self.batches, &self.missing, tip).is_some_and(|acks| is_quorum(context, acks))
-            || (self.get_availability(tip) == Availability::Stored
-                && self.find_unavailable_batch(context, tip).is_none())
+        self.get_availability(tip) == Availability::Stored
+            && self.find_unavailable_batch(context, tip).is_none()
     }
 
-    /// `Stored` means that the whole pending chain of `tip` is in the log here, and is valid.
+    /// `Stored` means that each pending batch in the chain of `tip` is available, or valid and logged here.
     pub fn get_availability(&self, tip: Tip) -> Availability {
-        match self.batches.get(&tip) {
-            _ if !self.is_pending(tip) => Availability::Stored,
+        if !self.is_pending(tip) {
+            return Availability::Stored;
+        }
+        match (self.batches.get(&tip), self.missing.get(&tip)) {
             // A vote leaves after its own record's sync, which covers all earlier records.
-            Some(pending) if pending.is_logged => Availability::Stored,
-            Some(pending) if pending.is_weakly_certified => Availability::WeaklyCertified,
-            None if self.get_need(tip) >= Some(Need::WeaklyCertified) => {
+            (Some(pending), _) if pending.is_votable() => Availability::Stored,
+            (Some(pending), _) if pending.is_weakly_certified => Availability::WeaklyCertified,
+            (_, Some(missing)) if missing.support.is_available() => Availability::Stored,
+            (_, Some(missing)) if missing.need >= Some(Need::WeaklyCertified) => {
                 Availability::WeaklyCertified
             }
             _ => Availability::Unknown,

@@ -1,20 +1,13 @@
-//! How far one lane is certified, proposed and committed.
+//! How far one lane is available, certified, proposed and committed.
 
 use std::collections::VecDeque;
 
 use wulan_types::{Micros, Tip};
 
+use super::tip_queue::TipQueue;
 use crate::rate::Penalty;
 
-const MAX_CERTIFIED_TIPS: usize = 4096;
 const MAX_UNCONFIRMED_PROPOSALS: usize = 32;
-
-#[derive(Clone, Copy)]
-pub struct CertifiedTip {
-    pub tip: Tip,
-    /// Never changes while the tip is pending, so only execution clears its age.
-    pub certified_at: Micros,
-}
 
 #[derive(Default)]
 pub struct OrderingState {
@@ -22,16 +15,20 @@ pub struct OrderingState {
     pub is_delayed: bool,
     pub proposed_position: u64,
     pub committed_position: u64,
-    /// Pending tips, in increasing order of both position and time.
-    certified: VecDeque<CertifiedTip>,
+    pub available: TipQueue,
+    pub certified: TipQueue,
     highest_acked: Tip,
-    /// Proposed tips that may not exist. They count as proposed once they are certified, so that a
+    /// Proposed tips that may not exist. They count as proposed once they are available, so that a
     /// lying leader cannot cover a lane by inventing a position.
     unconfirmed_proposals: VecDeque<Tip>,
     latest_proposal: Tip,
-    /// The position and time of the oldest proposal that is not certified yet.
+    /// The position and time of the oldest proposal that is not available yet.
     optimistic_proposal: Option<(u64, Micros)>,
     optimism_penalty: Penalty,
+    /// While it lasts, a quorum of acks at the leader says nothing about the voters.
+    announcement_penalty: Penalty,
+    /// The wait for announcements counts only from this time.
+    announcements_awaited_at: Micros,
 }
 
 impl OrderingState {
@@ -39,10 +36,6 @@ impl OrderingState {
         let mut state = Self::default();
         state.advance_prefix(executed_position);
         state
-    }
-
-    pub fn get_certified_position(&self) -> u64 {
-        self.certified.back().map_or(0, |entry| entry.tip.position)
     }
 
     pub fn get_latest_proposal(&self) -> Tip {
@@ -55,38 +48,36 @@ impl OrderingState {
         }
     }
 
-    pub fn record_certified(&mut self, now: Micros, tip: Tip) {
+    pub fn record_available(&mut self, now: Micros, tip: Tip) {
         if tip.position > self.proposed_position && self.unconfirmed_proposals.contains(&tip) {
             self.proposed_position = tip.position;
         }
         self.optimistic_proposal.take_if(|(position, _)| *position <= tip.position);
-        if tip.position > self.get_certified_position() {
-            if self.certified.len() == MAX_CERTIFIED_TIPS {
-                self.certified.pop_back();
-            }
-            self.certified.push_back(CertifiedTip { tip, certified_at: now });
-        }
+        self.available.push_tip(now, tip);
     }
 
-    pub fn retain_certified(&mut self, is_certified: impl Fn(Tip) -> bool) {
-        self.certified.retain(|entry| is_certified(entry.tip));
+    /// Keeps the tips that satisfy `is_available`, whose announcements start anew.
+    pub fn retain_tips(&mut self, now: Micros, is_available: impl Fn(Tip) -> bool) {
+        self.available.retain_tips(&is_available);
+        self.certified.retain_tips(&is_available);
+        self.restart_announcement_wait(now);
     }
 
-    /// Lists the certified tips above `position`, oldest first.
-    pub fn list_certified_above(&self, position: u64) -> impl Iterator<Item = &CertifiedTip> {
-        self.certified
-            .range(self.certified.partition_point(|entry| entry.tip.position <= position)..)
+    /// Returns whether a correct leader proposes only certified tips.
+    pub fn needs_certification(&self, now: Micros) -> bool {
+        self.is_delayed || self.announcement_penalty.is_active(now)
     }
 
-    /// Returns the highest tip that was certified at or before `time`.
-    pub fn find_certified_tip(&self, time: Micros) -> Option<Tip> {
-        let count = self.certified.partition_point(|entry| entry.certified_at <= time);
-        Some(self.certified.get(count.checked_sub(1)?)?.tip)
+    /// Returns the highest tip that was certified by `time`, or merely available if that suffices.
+    pub fn find_quorum_tip(&self, time: Micros, must_be_certified: bool) -> Option<Tip> {
+        let available = self.available.find_tip(time).filter(|_| !must_be_certified);
+        available.into_iter().chain(self.certified.find_tip(time)).max_by_key(|tip| tip.position)
     }
 
     /// Returns the highest own ack, unless optimism about this lane is withdrawn.
     pub fn find_optimistic_tip(&self, now: Micros) -> Option<Tip> {
-        (!self.is_delayed && !self.has_optimism_penalty(now)).then_some(self.highest_acked)
+        (!self.needs_certification(now) && !self.has_optimism_penalty(now))
+            .then_some(self.highest_acked)
     }
 
     pub fn has_optimism_penalty(&self, now: Micros) -> bool {
@@ -107,7 +98,7 @@ impl OrderingState {
             return;
         }
         self.proposed_position = tip.position;
-        if tip.position > self.get_certified_position() {
+        if tip.position > self.available.get_position() {
             self.optimistic_proposal.get_or_insert((tip.position, now));
         }
     }
@@ -116,7 +107,7 @@ impl OrderingState {
         self.committed_position = self.committed_position.max(position);
     }
 
-    /// Returns the age of the oldest proposal that is not certified yet, or zero.
+    /// Returns the age of the oldest proposal that is not available yet, or zero.
     pub fn get_proposal_age(&self, now: Micros) -> Micros {
         self.optimistic_proposal.map_or(0, |(_, proposed_at)| now.saturating_sub(proposed_at))
     }
@@ -127,7 +118,7 @@ impl OrderingState {
         }
     }
 
-    /// Withdraws optimism if a proposed tip has stayed uncertified for `timeout`, because voters
+    /// Withdraws optimism if a proposed tip has stayed unavailable for `timeout`, because voters
     /// then had to fetch it.
     pub fn review_optimism(&mut self, now: Micros, timeout: Micros) {
         if self
@@ -139,7 +130,27 @@ impl OrderingState {
         }
     }
 
+    /// Returns for how long the oldest available tip has waited for its certification, or zero.
+    pub fn get_announcement_wait(&self, now: Micros) -> Micros {
+        let oldest = self.available.list_above(self.certified.get_position()).next();
+        oldest.map_or(0, |entry| now.saturating_sub(entry.time.max(self.announcements_awaited_at)))
+    }
+
+    pub fn restart_announcement_wait(&mut self, now: Micros) {
+        self.announcements_awaited_at = now;
+    }
+
+    /// Requires certification if announcements take longer than `timeout`, because the acks that made
+    /// the tip available here have then not reached the voters.
+    pub fn review_announcements(&mut self, now: Micros, timeout: Micros) {
+        if self.get_announcement_wait(now) > timeout {
+            wulan_types::mark_coverage("late_announcements_require_certification", true);
+            self.announcement_penalty.record_failure(now);
+        }
+    }
+
     pub fn restore_optimism(&mut self) {
+        self.announcement_penalty = Penalty::default();
         self.optimism_penalty = Penalty::default();
     }
 
@@ -157,8 +168,7 @@ impl OrderingState {
         self.record_commit(executed_position);
         self.proposed_position = self.proposed_position.max(executed_position);
         self.optimistic_proposal.take_if(|(position, _)| *position <= executed_position);
-        while self.certified.pop_front_if(|entry| entry.tip.position <= executed_position).is_some()
-        {
-        }
+        self.available.advance_prefix(executed_position);
+        self.certified.advance_prefix(executed_position);
     }
 }

@@ -84,11 +84,7 @@ impl Lane {
         if position <= self.executed.position || !context.generations.is_current(acker) {
             return;
         }
-        let is_match = |tip: &&Tip| tag.matches_digest(&tip.digest);
-        let range = || get_tip_range(position, position);
-        let tip = (self.batches.range(range()).map(|(tip, _)| tip).find(is_match))
-            .or_else(|| self.missing.range(range()).map(|(tip, _)| tip).find(is_match));
-        if let Some(&tip) = tip {
+        if let Some(tip) = self.find_tagged_tip(tag) {
             return self.record_ack(context, acker, tip);
         }
         let tags = &mut self.tags.unresolved[index];
@@ -99,6 +95,14 @@ impl Lane {
         if self.tags.waiting_ackers.insert(acker.member) && self.tags.needs_digests(context) {
             context.ack_queue.schedule_message(context.now + context.timing.get_ack_interval(true));
         }
+    }
+
+    pub(super) fn find_tagged_tip(&self, tag: AckTag) -> Option<Tip> {
+        let position = tag.find_position(self.executed.position);
+        let is_match = |tip: &Tip| tag.matches_digest(&tip.digest);
+        let range = || get_tip_range(position, position);
+        (self.batches.range(range()).map(|(&tip, _)| tip).find(is_match))
+            .or_else(|| self.missing.range(range()).map(|(&tip, _)| tip).find(is_match))
     }
 
     /// Notes that the digest of `tip` is known from now on.

@@ -9,7 +9,7 @@ use crate::lane::Lane;
 use crate::{LaneStatus, Message};
 
 /// The most acks in one message, for each lane of the cluster.
-const MAX_ACKS_PER_LANE: usize = 64;
+pub(super) const MAX_ACKS_PER_LANE: usize = 64;
 /// The most acks with digests that one refresh repeats to all peers together. A stall of the cluster
 /// stalls every lane, and their repetitions alone would fill a thin uplink and prolong it.
 const MAX_REPEATED_ACK_COUNT: usize = 1_536;
@@ -22,8 +22,7 @@ impl Mempool {
             return;
         };
         let (context, lanes, from) = (&mut self.context, &mut self.lanes, author.member);
-        // Twice what a peer sends while every lane runs at its batch rate.
-        let acks_per_s = context.config.lane_batches_per_s.saturating_mul(2 * lanes.len() as u64);
+        let acks_per_s = context.get_ack_rate_limit();
         let item_count = acks.len() + tags.list_tags().len() + unresolved_lanes.len();
         if !self.quotas[usize::from(from)]
             .acks
@@ -85,7 +84,7 @@ impl Mempool {
         }
     }
 
-    fn get_ack_incarnation(&self) -> u64 {
+    pub(super) fn get_ack_incarnation(&self) -> u64 {
         // Peers that have yet to execute a key's retirement may need its acks to get there.
         let is_retired = self.context.keyring.has_retired_key();
         self.get_own_lane().get_incarnation().saturating_sub(is_retired.into())
@@ -93,36 +92,46 @@ impl Mempool {
 
     /// Sends the acks that are due, or all queued ones if they can share the packets of a broadcast.
     pub fn flush_acks(&mut self, has_broadcast: bool) {
-        let Context { now, ack_queue, timing, .. } = &self.context;
-        if now + timing.tick.interval / 2 >= ack_queue.get_deadline()
-            || (has_broadcast && !ack_queue.is_empty())
-        {
-            self.broadcast_acks();
+        let Context { now, ack_queue, announcement_queue, timing, .. } = &self.context;
+        let due_before = now + timing.tick.interval / 2;
+        if due_before >= ack_queue.get_deadline() || (has_broadcast && !ack_queue.is_empty()) {
+            self.broadcast_statements();
+        } else if due_before >= announcement_queue.get_deadline() {
+            self.broadcast_announcements(&[]);
         }
     }
 
-    /// Appends the highest ack of each lane to `acks`, and returns the earlier acks of as many stalled
-    /// lanes as fit in one refresh. The other stalled lanes are first in the next.
-    fn refresh_acks(&mut self, acks: &mut Vec<BatchId>) -> Vec<BatchId> {
+    /// Appends the highest ack of each lane to `acks`. Returns the indexes and the earlier acks of as
+    /// many stalled lanes as fit in one refresh. The other stalled lanes are first in the next.
+    fn refresh_acks(&mut self, acks: &mut Vec<BatchId>) -> (Vec<usize>, Vec<BatchId>) {
         let (lane_count, first_index) = (self.lanes.len(), self.next_repeated_lane);
-        let mut stalled_acks = Vec::new();
+        let (mut stalled_lanes, mut stalled_acks) = (Vec::new(), Vec::new());
         for index in (first_index..lane_count).chain(0..first_index) {
             let lane = &mut self.lanes[index];
             if lane.update_stall() && stalled_acks.len() * lane_count < MAX_REPEATED_ACK_COUNT {
                 lane.repeat_acks(&mut stalled_acks);
+                stalled_lanes.push(index);
                 self.next_repeated_lane = (index + 1) % lane_count;
             } else {
-                acks.extend(lane.list_acked().next_back());
+                acks.extend(lane.list_acked_tips().next_back().map(|tip| lane.get_batch_id(tip)));
             }
         }
-        stalled_acks
+        (stalled_lanes, stalled_acks)
     }
 
-    fn broadcast_acks(&mut self) {
+    fn broadcast_statements(&mut self) {
         let (mut acks, is_refresh) = self.context.ack_queue.take_acks(self.context.now);
-        let stalled_acks = if is_refresh { self.refresh_acks(&mut acks) } else { Vec::new() };
+        let (stalled_lanes, stalled_acks) =
+            if is_refresh { self.refresh_acks(&mut acks) } else { Default::default() };
+        self.broadcast_acks(&acks, &stalled_acks);
+        self.broadcast_announcements(&stalled_lanes);
+    }
+
+    fn broadcast_acks(&mut self, acks: &[BatchId], stalled_acks: &[BatchId]) {
         let mut deliveries = self.context.ack_queue.take_deliveries();
-        let unresolved = self.lanes.iter().filter(|lane| lane.tags.needs_digests(&self.context));
+        let unresolved = self.lanes.iter().filter(|lane| {
+            lane.tags.needs_digests(&self.context) || lane.is_withholding(self.context.now)
+        });
         let unresolved_lanes = Vec::from_iter(unresolved.map(|lane| lane.owner));
         if acks.is_empty()
             && stalled_acks.is_empty()
@@ -142,7 +151,7 @@ impl Mempool {
         for peer in self.context.keyring.get_peers() {
             excess.chunks(chunk_length).for_each(|chunk| self.send_digests(peer, chunk));
             let (mut digests, mut tags) =
-                (stalled_acks.clone(), self.tag_keys.create_list(unix_time, peer, acks.len()));
+                (stalled_acks.to_vec(), self.tag_keys.create_list(unix_time, peer, acks.len()));
             for id in acks {
                 match self.needs_digest(peer, &self.lanes[usize::from(id.lane)]) {
                     true => digests.push(*id),

@@ -66,6 +66,12 @@ impl Mempool {
         let lane = &mut self.lanes[lane_index];
         self.context.ack_queue.push_delivery(self.context.now, from, DeliveryTag::new(&batch));
         self.context.heard_times[usize::from(from)] = self.context.now;
+        if from == id.lane
+            && !lacks_shard(&batch)
+            && (!lane.is_pending(tip) || lane.batches.contains_key(&tip))
+        {
+            lane.set_withholding(self.context.now, false);
+        }
         if !lane.is_pending(tip) {
             if from == id.lane {
                 self.check_owners_fork(&batch);
@@ -146,6 +152,9 @@ impl Mempool {
             let conflicting_headers = lane.list_conflicting_headers(context.now, batch, None);
             lane.report_fork(context, &batch.header, conflicting_headers);
             self.fetcher.record_delivery(context, from, batch);
+        }
+        if is_relayed || lacks_shard(batch) {
+            lane.set_withholding(context.now, true);
         }
         lane.insert_batch(context, batch.clone());
         true

@@ -26,6 +26,7 @@ impl Mempool {
     }
 
     pub(super) fn handle_void_acks(&mut self, acker: ReplicaId) {
-        self.lanes.iter_mut().for_each(|lane| lane.handle_void_acks(&self.context, acker));
+        self.context.announcement_queue.clear_announcements();
+        self.lanes.iter_mut().for_each(|lane| lane.handle_void_acks(&mut self.context, acker));
     }
 }

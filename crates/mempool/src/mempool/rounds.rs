@@ -23,13 +23,14 @@ impl Mempool {
             own_lane.ordering.withdraw_optimism(now);
         }
         let is_backlogged = own_lane.ordering.has_optimism_penalty(now)
-            || own_lane.get_uncertified_age(now) > self.context.timing.get_certification_timeout();
+            || own_lane.get_ack_wait(now) > self.context.timing.get_certification_timeout();
         let choose_tip = |lane: &Lane| {
             let tip = if lane.owner != self.context.keyring.own_id {
                 let age = get_citation_age(lane.owner).max(self.get_lane_delay(lane));
-                lane.ordering.find_certified_tip(now.checked_sub(age)?)?
+                let must_be_certified = lane.ordering.needs_certification(now);
+                lane.ordering.find_quorum_tip(now.checked_sub(age)?, must_be_certified)?
             } else if is_backlogged {
-                lane.ordering.find_certified_tip(now)?
+                lane.ordering.find_quorum_tip(now, false)?
             } else if self.context.is_loaded() {
                 // Most voters then wait for the verifiers' acks, which take one delay more than the header.
                 self.limit_own_tip(self.ingress.find_disseminated_tip(&self.context)?)

@@ -59,6 +59,7 @@ pub struct Counters {
     pub ack_messages: usize,
     pub ack_entries: usize,
     pub ack_bytes: usize,
+    pub announcement_bytes: usize,
     pub iterations: usize,
     pub busy_time: Duration,
     pub peak_memory_bytes: usize,
@@ -482,6 +483,11 @@ impl Cluster {
                         replica.counters.ack_entries += acks.len() + tags.list_tags().len();
                         replica.counters.ack_bytes += wulan_types::encode(&message).len();
                     }
+                    Message::Announcements { .. }
+                        if to == Recipients::One(1 + ReplicaId::from(id == 1)) =>
+                    {
+                        replica.counters.announcement_bytes += wulan_types::encode(&message).len();
+                    }
                     Message::Forward { requests, .. } => {
                         replica.counters.forwarded_requests += requests.len()
                     }
@@ -566,7 +572,7 @@ fn convert_to_progress(executed: &[Tip]) -> Vec<LaneProgress> {
 
 pub fn create_configuration(replica_count: usize) -> EpochConfiguration {
     EpochConfiguration {
-        rules_version: wulan_types::BASE_RULES_VERSION,
+        rules_version: wulan_types::LATEST_RULES_VERSION,
         legacy_tip: None,
         epoch: 0,
         protocol: ProtocolKind::Pbft,

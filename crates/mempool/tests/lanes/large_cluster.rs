@@ -133,7 +133,9 @@ fn stall_of_all_lanes_does_not_multiply_the_ack_traffic() {
         cluster.run_for(SECOND / 2);
         cluster.replicas[5].counters = Counters::default();
         cluster.run_for(SECOND / 2);
-        cluster.replicas[5].counters.ack_bytes
+        let Counters { ack_bytes, announcement_bytes, .. } = cluster.replicas[5].counters;
+        assert!(announcement_bytes < ack_bytes / 4, "{announcement_bytes} and {ack_bytes} bytes");
+        ack_bytes + announcement_bytes
     });
     assert!(stalled_bytes < normal_bytes * 5 / 4, "{stalled_bytes} bytes, {normal_bytes} before");
     cluster.is_stalled = false;

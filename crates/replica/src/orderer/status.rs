@@ -1,6 +1,6 @@
 //! Collects the status of a replica's parts.
 
-use wulan_types::{Micros, TipMode};
+use wulan_types::Micros;
 
 use crate::health::{HealthInputs, compute_clock_offsets};
 use crate::path_probe::list_unprobed_peers;
@@ -73,7 +73,7 @@ impl Orderer {
     pub(super) fn observe_members(&mut self) {
         let certified_tips = match self.context.is_observer() {
             true => self.state.get_executed_tips(),
-            false => self.mempool.get_proposal_tips(self.context.now, TipMode::Certified, true),
+            false => self.mempool.list_available_tips(),
         };
         let mut health = std::mem::take(&mut self.health);
         health.observe_members(&self.create_health_inputs(), &certified_tips);

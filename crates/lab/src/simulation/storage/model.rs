@@ -7,7 +7,7 @@ use std::sync::Arc;
 use rangemap::RangeInclusiveSet;
 use wulan_storage::history::{HistoryGaps, StoredBlock};
 use wulan_types::{
-    Batch, BatchForm, BatchId, Block, BlockCertificate, Cut, Epoch, Height, Record,
+    Batch, BatchForm, BatchId, Block, BlockCertificate, Epoch, Height, Record, ReplicaId,
     SnapshotManifest,
 };
 
@@ -113,7 +113,7 @@ impl DiskModel {
     }
 
     /// Notes that the oldest `record_count` unsynced records are reported as durable.
-    pub(super) fn sync_records(&mut self, record_count: usize) {
+    pub fn sync_records(&mut self, record_count: usize) {
         for record in self.unsynced_records.drain(..record_count) {
             match &record {
                 Record::Block(block) => {
@@ -272,15 +272,16 @@ impl DiskModel {
         self.unsynced_records.iter().any(predicate)
     }
 
-    /// Returns whether a tip of `cut` is in the log, but would be lost in a crash.
-    pub fn has_unsynced_tip(&self, cut: &Cut) -> bool {
-        self.has_unsynced_record(|record| {
-            let Record::Batch(batch) = record else { return false };
-            let is_same_batch =
-                |record: &Record| matches!(record, Record::Batch(synced) if synced.id == batch.id);
-            cut.tips.get(usize::from(batch.id.lane)) == Some(&batch.id.get_tip())
-                && !self.synced_records.iter().rev().any(is_same_batch)
-        })
+    /// Returns whether the open batch `id` is durable in its full form or the shard form of `member`.
+    pub fn has_synced_share(&self, id: &BatchId, member: ReplicaId) -> bool {
+        let is_share = |batch: &Batch| {
+            batch.id == *id
+                && (!batch.is_coded() || batch.contains_form(batch.get_assigned_form(member)))
+        };
+        let has_share = |record: &Record| matches!(record, Record::Batch(batch) if is_share(batch));
+        self.find_open_batch(id).is_some_and(|batch| is_share(batch))
+            && (!self.has_unsynced_record(has_share)
+                || self.synced_records.iter().rev().any(has_share))
     }
 
     /// Returns whether a crash could keep the consensus record that ends with `suffix`, and lose

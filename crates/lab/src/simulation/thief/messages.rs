@@ -214,6 +214,14 @@ impl Forger<'_> {
             MempoolKind::Acks => self.create_acks(
                 (1..=ACKED_STRIDE_COUNT).flat_map(|count| self.list_forged_ids(count)).collect(),
             ),
+            MempoolKind::Announcements => {
+                let mut tags = wulan_mempool::TaggedAcks::default();
+                let ids = (1..=ACKED_STRIDE_COUNT).flat_map(|count| self.list_forged_ids(count));
+                ids.for_each(|id| tags.push_ack(&id));
+                let incarnation = self.get_claimed_incarnation();
+                let generation_digest = self.world.invariants.acks.generation_digest;
+                MempoolMessage::Announcements { tags, incarnation, generation_digest }
+            }
             MempoolKind::Fetch => {
                 let create_range =
                     |tip| FetchRange { tip, above_position: 0, needs_full_form: rng.random() };

@@ -220,7 +220,7 @@ impl LaneWindow {
                 committed_at: None,
             });
         }
-        let certified_position = lane.ordering.get_certified_position();
+        let certified_position = lane.ordering.available.get_position();
         let unqueued_delay =
             context.timing.base_round_trip * 3 / 2 + 2 * context.environment.sync_us;
         for batch in &mut self.batches {

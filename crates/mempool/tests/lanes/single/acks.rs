@@ -82,7 +82,7 @@ fn vote_waits_for_the_own_copy_of_a_weakly_certified_batch() {
         let cut = create_cut(batch.id);
         match is_forced {
             true => fixture.mempool.mark_cut_weakly_certified(fixture.now, &cut),
-            false => (1..4).for_each(|from| fixture.receive_ack(from, batch.id)),
+            false => (2..4).for_each(|from| fixture.receive_ack(from, batch.id)),
         }
         assert!(!fixture.can_vote(&cut));
         assert_eq!(fixture.run_iteration(SECOND).fetched[0].tip, batch.id);

@@ -1,6 +1,8 @@
-//! Rules that one mempool follows. It is replica 0 of 4, so 2 acks certify weakly and 3 certify.
+//! Rules that one mempool follows. It is replica 0 of 4, so 2 acks certify weakly and 3 make
+//! a batch available. Until it gets a configuration, that also certifies the batch.
 
 mod acks;
+mod announcements;
 mod entry_queue;
 mod exemptions;
 mod fetches;
@@ -42,6 +44,8 @@ struct IterationOutputs {
     /// As the first recipient is told.
     acked: Vec<BatchId>,
     unresolved_lanes: Vec<ReplicaId>,
+    announcements: Vec<(ReplicaId, wulan_mempool::TaggedAcks)>,
+    generation_digest: Option<u64>,
     /// For replica 0, if the mempool is another member's.
     acks_to_first: Vec<Message>,
     party_copies: Vec<(Recipients, Vec<Request>)>,
@@ -154,6 +158,13 @@ impl Fixture {
                             .expect("an acked batch is logged")
                     }));
                     outputs.unresolved_lanes.extend(unresolved_lanes);
+                }
+                Output::Send {
+                    to: Recipients::One(peer),
+                    message: Message::Announcements { tags, generation_digest, .. },
+                } => {
+                    outputs.announcements.push((peer, tags));
+                    outputs.generation_digest = Some(generation_digest);
                 }
                 Output::Send { message: Message::Fetch(ranges), .. } => {
                     outputs.fetched.extend(ranges)

@@ -74,7 +74,7 @@ fn delayed_lane_waits_one_fetch_after_certification() {
     });
     let batch = fixture.create_batch(1, Tip::default());
     fixture.store_batch(&batch);
-    fixture.receive_ack(2, batch.id);
+    (2..4).for_each(|peer| fixture.receive_ack(peer, batch.id));
     let mut get_tip = |delay| {
         fixture.mempool.get_proposal_tips(fixture.now + delay, TipMode::Optimistic, false)[1]
     };

@@ -5,7 +5,7 @@ use wulan_types::{BankId, BatchForm, ReplicaSet};
 use super::*;
 
 /// Returns the four shard forms, the compact form and the full form of a batch of lane 1.
-fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
+pub(super) fn create_forms(fixture: &Fixture, parent: Tip) -> Vec<Arc<Batch>> {
     create_lane_forms(fixture, 1, parent)
 }
 
@@ -22,13 +22,13 @@ fn create_lane_forms(fixture: &Fixture, lane: ReplicaId, parent: Tip) -> Vec<Arc
 }
 
 #[test]
-fn only_the_own_shard_permits_an_ack_or_a_vote_and_two_others_yield_it() {
+fn without_a_quorum_of_acks_only_the_own_shard_permits_a_vote_and_two_others_yield_it() {
     for first_form in [2, 4] {
         let mut fixture = Fixture::new(MempoolConfig::default());
         let forms = create_forms(&fixture, Tip::default());
         let child = create_forms(&fixture, forms[0].id.get_tip()).swap_remove(0);
         let cut = create_cut(child.id);
-        (1..4).for_each(|peer| fixture.receive_ack(peer, child.id));
+        (1..3).for_each(|peer| fixture.receive_ack(peer, child.id));
         assert!(fixture.store_batch(&forms[first_form]).acked.is_empty());
         assert!(fixture.store_batch(&child).acked.is_empty());
         assert!(fixture.run_iteration(SECOND).acked.is_empty());
@@ -142,7 +142,7 @@ fn lagging_replica_fetches_only_the_shards_that_its_vote_needs() {
     let mut fixture = Fixture::new(MempoolConfig::default());
     let compact = create_forms(&fixture, Tip::default()).swap_remove(4);
     fixture.mempool.update_inputs(|inputs| inputs.is_catching_up = true);
-    (2..4).for_each(|peer| fixture.receive_ack(peer, compact.id));
+    fixture.receive_ack(2, compact.id);
     assert!(fixture.store_batch(&compact).fetched.is_empty());
     assert!(fixture.run_iteration(SECOND).fetched.is_empty());
     assert!(!fixture.can_vote(&create_cut(compact.id)));
