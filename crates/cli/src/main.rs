@@ -172,8 +172,7 @@ fn run_command(command: Command, printer: Printer) -> Result<ExitCode> {
         Command::Register(command) => participants::run_register(command, printer),
         Command::Start(arguments) => {
             home_safety::check_reachable_home(&arguments.home_directory, printer)?;
-            wulan_node::run_node(&arguments.home_directory, |replica| Box::new(replica))
-                .map(|()| Exit::Success)
+            wulan_node::run_node(&arguments.home_directory, Into::into).map(|()| Exit::Success)
         }
         Command::Archive(arguments) => archive::run_archive(arguments, printer),
         Command::Gateway(arguments) => gateway::run_gateway(arguments, printer),

@@ -1,5 +1,5 @@
-//! The core thread. Each iteration handles the queued events, polls the replica once, and hands its
-//! actions to other threads in groups. The replica's tick decides when it and they run.
+//! The core thread. Each iteration handles the queued events, polls the orderer once, and hands its
+//! actions to other threads in groups. The orderer's tick decides when it and they run.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -12,7 +12,7 @@ use wulan_storage::Storage;
 use wulan_types::{Block, Micros, Recipients, Record};
 
 use crate::activity::Counters;
-use crate::clock::{Clock, ClockStepDetector, get_unix_time};
+use crate::clock::{Clock, get_unix_time};
 use crate::inbox::{Backlog, Inbox, TickPhase};
 use crate::key_changes::KeyChangeHandler;
 use crate::peers::Peers;
@@ -25,8 +25,6 @@ use crate::workers::{JobQueues, Recorder, SharedValue};
 
 /// The least time after which an iteration moves on from one peer, so that a flood delays others little.
 const PEER_TIME_SLICE: Micros = 300;
-/// The same for all terminals together.
-const TERMINAL_TIME_SLICE: Micros = 1_500;
 const SLOW_ITERATION: Micros = 30_000;
 const MAX_LOG_QUEUE_BYTES: u64 = 768 * 1024 * 1024;
 const LOG_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -37,6 +35,7 @@ pub(crate) struct Outputs {
     pub roster: Arc<Roster>,
     pub key_changes: KeyChangeHandler,
     pub encoder: Sender<(Arc<Roster>, Recipients, PeerMessage)>,
+    pub inbox: Arc<Inbox>,
     pub log: Log,
     pub verifier: Arc<Verifier>,
     pub sessions: Arc<SessionRegistry>,
@@ -60,7 +59,7 @@ impl Outputs {
             }
         }
         let (mut records, mut works, mut replies) = (Vec::new(), Vec::new(), Vec::new());
-        let mut messages = Vec::new();
+        let (mut messages, mut inputs) = (Vec::new(), Vec::new());
         for action in actions {
             match action {
                 Action::Send { to, message }
@@ -87,15 +86,6 @@ impl Outputs {
                 Action::Reply { connection, message } => {
                     replies.push(Reply::Message { connection, message });
                 }
-                Action::AssignBank { connection, bank } => {
-                    replies.push(Reply::Bank { connection, bank });
-                }
-                Action::AssignConnection { connection, reader } => {
-                    replies.push(Reply::Assignment { connection, reader });
-                }
-                Action::Receipts { block, recipients } => {
-                    replies.push(Reply::Receipts { block, recipients });
-                }
                 Action::Certified(certified) if awaits_space => {
                     self.unrecorded_blocks.push(certified.block.clone());
                 }
@@ -112,9 +102,11 @@ impl Outputs {
                     self.roster = roster;
                 }
                 Action::Run(job) => self.jobs.submit_job(job),
-                Action::ToExecutor(_) | Action::ToOrderer(_) => {
-                    unreachable!("Replica routes these")
-                }
+                Action::ToExecutor(input) => inputs.push(input),
+                Action::ToOrderer(_)
+                | Action::AssignBank { .. }
+                | Action::AssignConnection { .. }
+                | Action::Receipts { .. } => unreachable!("only the executor serves terminals"),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)
                 }
@@ -122,6 +114,10 @@ impl Outputs {
         }
         if !records.is_empty() {
             self.log.append(records);
+        }
+        // A query may read a block as soon as the executor knows its certificate.
+        if !inputs.is_empty() {
+            self.inbox.executor.push_inputs(inputs);
         }
         if !works.is_empty() {
             self.verifier.submit_member_work(&mut works);
@@ -140,11 +136,10 @@ impl Outputs {
     }
 }
 
-/// Returns the time slice of each peer, and that of the terminals. Both grow with the previous
-/// iteration's `duration`. Otherwise a core without CPU time would admit requests, and leave their votes queued.
-pub(crate) fn compute_time_slices(duration: Micros, peer_count: usize) -> [Micros; 2] {
-    let peer_time_slice = duration / 3 / peer_count.max(1) as Micros;
-    [PEER_TIME_SLICE.max(peer_time_slice), TERMINAL_TIME_SLICE.max(duration / 2)]
+/// Returns the time slice of each peer. It grows with the previous iteration's `duration`.
+/// Otherwise a core without CPU time would take requests, and leave their votes queued.
+pub(crate) fn compute_time_slice(duration: Micros, peer_count: usize) -> Micros {
+    PEER_TIME_SLICE.max(duration / 3 / peer_count.max(1) as Micros)
 }
 
 pub(crate) struct CoreLoop {
@@ -154,7 +149,6 @@ pub(crate) struct CoreLoop {
     pub status: Arc<StatusSource>,
     pub tracer: Arc<Tracer>,
     pub clock: Clock,
-    pub clock_steps: ClockStepDetector,
 }
 
 impl CoreLoop {
@@ -219,21 +213,17 @@ impl CoreLoop {
                 cpu_permille = Some(environment.cpu_permille);
             }
             self.tracer.observe_event(now + unix_offset, &event);
-            self.handle_event(now, event);
+            self.core.handle_event(now, event);
         }
         now = self.clock.get_time();
-        let terminal_index = backlog.sources.len() - 1;
-        let [peer_time_slice, terminal_time_slice] =
-            compute_time_slices(previous_duration, terminal_index - 1);
-        for (index, events) in backlog.sources.iter_mut().enumerate() {
-            let is_terminal_queue = index == terminal_index;
-            let slice_end =
-                now + if is_terminal_queue { terminal_time_slice } else { peer_time_slice };
+        let time_slice = compute_time_slice(previous_duration, backlog.sources.len() - 1);
+        for events in &mut backlog.sources {
+            let slice_end = now + time_slice;
             while now < slice_end
                 && let Some(event) = events.pop_front()
             {
                 self.tracer.observe_event(now + unix_offset, &event);
-                self.handle_event(now, event);
+                self.core.handle_event(now, event);
                 now = self.clock.get_time();
                 event_count += 1;
             }
@@ -250,15 +240,6 @@ impl CoreLoop {
             self.wait_for_log();
         }
         messages
-    }
-
-    fn handle_event(&mut self, now: Micros, event: Event) {
-        if let Some(step) =
-            self.clock_steps.check_event(&event, || self.clock.measure_unix_offset())
-        {
-            self.core.handle_event(now, step);
-        }
-        self.core.handle_event(now, event);
     }
 
     /// Bounds the queue of the log when the disk is slower than the cluster.

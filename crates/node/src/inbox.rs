@@ -1,4 +1,4 @@
-//! The queues into the core thread: one for each peer, one for terminals, one for completions.
+//! The queues into the core thread: one for each peer, and one for completions.
 //! An event wakes the core only if the tick can use it.
 
 use std::collections::VecDeque;
@@ -8,10 +8,10 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use wulan_replica::Event;
 use wulan_types::NodeId;
 
+use crate::executor_inbox::ExecutorInbox;
+
 /// The core holds at most as much again, which it has taken but not yet handled.
 const PEER_QUEUE_BYTES: usize = 32 * 1024 * 1024;
-/// Covers the large block after a change of leader, for the largest bank at the highest rate.
-const TERMINAL_QUEUE_BYTES: usize = 64 * 1024 * 1024;
 /// What a queued message costs beside its encoded bytes.
 pub(crate) const MESSAGE_OVERHEAD_BYTES: usize = 256;
 
@@ -34,39 +34,22 @@ pub(crate) enum TickPhase {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Scope {
     Nothing,
-    /// All but the peers'.
+    /// The completions.
     Local,
     All,
 }
 
 #[derive(Default)]
 struct State {
-    /// The core requested each of these, or they are periodic, so they need no limit.
+    /// The core requested each of these, or they are periodic, or the executor limits them.
     completions: VecDeque<Event>,
-    /// One for each node, then the one for terminals.
+    /// One for each node.
     queues: Vec<Queue>,
     /// The latest tick whose input the links have delivered.
     input_completed_for: Option<Instant>,
     /// `None` while the core runs.
     awaited_scope: Option<Scope>,
     is_closed: bool,
-}
-
-impl State {
-    /// Returns the queue of `peer`, which it adds if necessary, or else that of the terminals.
-    fn get_queue(&mut self, peer: Option<NodeId>) -> &mut Queue {
-        let Some(index) = peer.map(usize::from) else {
-            return self.queues.last_mut().expect("the terminals have a queue");
-        };
-        while self.queues.len() <= index + 1 {
-            self.queues.insert(self.queues.len() - 1, Queue::default());
-        }
-        &mut self.queues[index]
-    }
-
-    fn get_first_index(&self, scope: Scope) -> usize {
-        if scope == Scope::All { 0 } else { self.queues.len() - 1 }
-    }
 }
 
 /// Events that the core has taken from the inbox, by source.
@@ -87,12 +70,17 @@ impl Backlog {
 pub(crate) struct Inbox {
     state: Mutex<State>,
     wakeup: Condvar,
+    pub executor: ExecutorInbox,
 }
 
 impl Inbox {
     pub fn new(replica_count: usize) -> Self {
-        let queues = (0..=replica_count).map(|_| Queue::default()).collect();
-        Self { state: Mutex::new(State { queues, ..State::default() }), wakeup: Condvar::new() }
+        let queues = (0..replica_count).map(|_| Queue::default()).collect();
+        Self {
+            state: Mutex::new(State { queues, ..State::default() }),
+            wakeup: Condvar::new(),
+            executor: ExecutorInbox::default(),
+        }
     }
 
     pub fn push_completions(&self, events: impl IntoIterator<Item = Event>) {
@@ -110,39 +98,31 @@ impl Inbox {
 
     /// Queues an event of `byte_count` encoded bytes. Returns false if the peer's queue is full.
     pub fn push_peer_event(&self, peer: NodeId, event: Event, byte_count: usize) -> bool {
-        let byte_count = byte_count + MESSAGE_OVERHEAD_BYTES;
-        self.push_events(Some(peer), [event], byte_count, PEER_QUEUE_BYTES).is_ok()
+        let (mut state, index) = (self.state.lock(), usize::from(peer));
+        let queue_count = state.queues.len().max(index + 1);
+        state.queues.resize_with(queue_count, Queue::default);
+        let queue = &mut state.queues[index];
+        if queue.byte_count >= PEER_QUEUE_BYTES {
+            return false;
+        }
+        queue.byte_count += byte_count + MESSAGE_OVERHEAD_BYTES;
+        queue.events.push_back(event);
+        self.wake_core(state, Scope::All);
+        true
     }
 
-    /// Queues verified requests and queries, or returns them if the queue is full.
+    /// Queues verified requests and queries for the executor, or returns them if the queue is full.
     pub fn push_terminal_events(
         &self,
         events: Vec<Event>,
         byte_count: usize,
     ) -> Result<(), Vec<Event>> {
-        self.push_events(None, events, byte_count, TERMINAL_QUEUE_BYTES)
+        self.executor.push_terminal_events(events, byte_count)
     }
 
-    fn push_events<Events: IntoIterator<Item = Event>>(
-        &self,
-        peer: Option<NodeId>,
-        events: Events,
-        byte_count: usize,
-        byte_limit: usize,
-    ) -> Result<(), Events> {
-        let mut state = self.state.lock();
-        let queue = state.get_queue(peer);
-        if queue.byte_count >= byte_limit {
-            return Err(events);
-        }
-        queue.byte_count += byte_count;
-        queue.events.extend(events);
-        self.wake_core(state, if peer.is_none() { Scope::Local } else { Scope::All });
-        Ok(())
-    }
-
-    /// Makes the core thread stop.
+    /// Makes the core thread and the executor stop.
     pub fn close_queues(&self) {
+        self.executor.close_queues();
         let mut state = self.state.lock();
         state.is_closed = true;
         self.wake_core(state, Scope::Nothing);
@@ -171,9 +151,9 @@ impl Inbox {
         };
         backlog.completions.append(&mut state.completions);
         backlog.sources.resize_with(state.queues.len(), VecDeque::new);
-        let first_index = state.get_first_index(scope);
-        for (events, queue) in backlog.sources.iter_mut().zip(&mut state.queues).skip(first_index) {
-            if events.is_empty() {
+
+        for (events, queue) in backlog.sources.iter_mut().zip(&mut state.queues) {
+            if scope == Scope::All && events.is_empty() {
                 std::mem::swap(events, &mut queue.events);
                 queue.byte_count = 0;
             }
@@ -204,9 +184,10 @@ impl Inbox {
                     }
                 }
             };
-            let queues = &state.queues[state.get_first_index(scope)..];
+
             let has_events = !state.completions.is_empty()
-                || queues.iter().any(|queue| !queue.events.is_empty());
+                || (scope == Scope::All
+                    && state.queues.iter().any(|queue| !queue.events.is_empty()));
             if state.is_closed || now >= wake_at || (has_events && scope > Scope::Nothing) {
                 return scope;
             }

@@ -19,6 +19,8 @@ mod budget;
 mod clock;
 mod codes;
 mod core_loop;
+mod executor_inbox;
+mod executor_loop;
 pub mod history;
 mod home;
 mod http;

@@ -46,7 +46,7 @@ pub enum Milestone {
     Proposed,
     ProposalReceived,
     Voted,
-    /// The start of the loop iteration that finishes the block.
+    /// The start of the loop iteration that passes the committed cut to the executor.
     Committed,
     Executed,
     HeaderSigned,
@@ -222,8 +222,12 @@ impl Tracer {
             }
             Action::Append(Record::Block(block)) => {
                 let slot = (block.header.epoch, block.header.slot);
-                self.record_slot(Milestone::Committed, slot, started_at);
                 self.record_slot(Milestone::Executed, slot, time);
+            }
+            Action::ToExecutor(input) => {
+                if let Some(slot) = input.get_committed_slot() {
+                    self.record_slot(Milestone::Committed, slot, started_at)
+                }
             }
             Action::Send { message, .. } => self.observe_sent_message(time, message),
             Action::Certified(certified) => self.finish_block(time, &certified.block),

@@ -30,7 +30,8 @@ const RECORDER_QUEUE_LENGTH: usize = 1_024;
 const RECORDER_SLOT_BYTES: usize = 256 << 10;
 const RECLAIM_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Runs the core's jobs. The core bounds how many it has outstanding.
+/// Runs the jobs of the orderer and of the executor. Each bounds how many it has outstanding.
+#[derive(Clone)]
 pub(crate) struct JobQueues {
     short_jobs: Sender<Job>,
     long_jobs: Sender<Job>,
@@ -88,8 +89,9 @@ fn run_jobs(jobs: &Receiver<Job>, storage: &Storage, inbox: &Inbox) {
         if is_long {
             tracing::debug!(duration_ms = started_at.elapsed().as_millis(), "ran a snapshot job");
         }
-        match result {
-            Ok(result) => inbox.push_completions([Event::JobFinished(result)]),
+        match result.map(Event::JobFinished) {
+            Ok(event) if event.is_for_executor() => inbox.executor.push_completion(event),
+            Ok(event) => inbox.push_completions([event]),
             // The log may already be shut down, and the next start repeats the job.
             Err(_) if inbox.is_closed() => return,
             Err(error) => stop_after_failed_write("a write to the store failed", error),

@@ -188,6 +188,12 @@ pub trait ExecutorCore: Send {
     fn get_executed_request_count(&self) -> u64;
 }
 
+/// The state machines that a driver runs independently.
+pub struct Cores {
+    pub orderer: Box<dyn Core>,
+    pub executor: Box<dyn ExecutorCore>,
+}
+
 /// Lets the lab alter what a replica is about to sign. `None` withholds it.
 pub trait Hooks: Send {
     fn adjust_cut(&mut self, _now: Micros, cut: Cut) -> Option<Cut> {

@@ -2,7 +2,7 @@
 
 use wulan_types::Micros;
 
-use crate::{Action, Core, Event, Executor, ExecutorCore, Orderer, ReplicaStatus, Tick};
+use crate::{Action, Core, Cores, Event, Executor, ExecutorCore, Orderer, ReplicaStatus, Tick};
 
 /// Bounds the blocks that one poll executes, so that a backlog does not starve other events.
 const MAX_EXCHANGE_COUNT: usize = 8;
@@ -13,6 +13,12 @@ const MAX_EXCHANGE_COUNT: usize = 8;
 pub struct Replica {
     pub orderer: Orderer,
     pub executor: Executor,
+}
+
+impl From<Replica> for Cores {
+    fn from(replica: Replica) -> Self {
+        Self { orderer: Box::new(replica.orderer), executor: Box::new(replica.executor) }
+    }
 }
 
 impl Replica {

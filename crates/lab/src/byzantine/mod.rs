@@ -4,6 +4,7 @@
 mod attacker;
 mod corruption;
 mod equivocation;
+mod executor;
 mod fault_set;
 mod flood;
 mod forgery;
@@ -16,12 +17,13 @@ mod vote_delay;
 mod withholding;
 
 use wulan_mempool::Message::{Acks, Forward};
-use wulan_replica::{Action, Core, Event, PeerMessage, Replica, ReplicaStatus};
+use wulan_replica::{Action, Core, Cores, Event, Orderer, PeerMessage, Replica, ReplicaStatus};
 use wulan_types::Micros;
 
 use self::attacker::Attacker;
 use self::corruption::Corrupter;
 use self::equivocation::Equivocator;
+use self::executor::ByzantineExecutor;
 use self::flood::Flooder;
 use self::hooks::{ByzantineHooks, LatestTips};
 use self::shards::ShardWithholder;
@@ -34,9 +36,24 @@ pub use flood::FloodRate;
 pub use process::run_byzantine_replica;
 pub use withholding::create_false_acks;
 
-/// A replica with the faults of a [`SharedFaults`]. Without faults it is correct.
-pub struct ByzantineReplica {
+/// Gives `replica` the `faults`, without which it is correct. `seed` determines its random choices.
+pub fn create_byzantine_cores(
     replica: Replica,
+    faults: SharedFaults,
+    flood_rate: FloodRate,
+    seed: u64,
+) -> Cores {
+    let Replica { orderer, executor } = replica;
+    let attacker = Attacker::new(orderer.get_keyring().clone(), faults.load_faults(), !seed);
+    Cores {
+        executor: Box::new(ByzantineExecutor { executor, shared_faults: faults.clone(), attacker }),
+        orderer: Box::new(ByzantineReplica::new(orderer, faults, flood_rate, seed)),
+    }
+}
+
+/// The faults of a Byzantine replica towards its peers.
+struct ByzantineReplica {
+    replica: Orderer,
     shared_faults: SharedFaults,
     latest_tips: LatestTips,
     attacker: Attacker,
@@ -56,17 +73,11 @@ fn filter_actions(actions: &mut Vec<Action>, mut filter: impl FnMut(Action, &mut
 }
 
 impl ByzantineReplica {
-    /// Wraps `replica`. `seed` determines the Byzantine replica's random choices.
-    pub fn new(
-        mut replica: Replica,
-        faults: SharedFaults,
-        flood_rate: FloodRate,
-        seed: u64,
-    ) -> Self {
-        let keyring = replica.orderer.get_keyring().clone();
+    fn new(mut replica: Orderer, faults: SharedFaults, flood_rate: FloodRate, seed: u64) -> Self {
+        let keyring = replica.get_keyring().clone();
         let hooks = ByzantineHooks::new(keyring.clone(), faults.clone());
         let latest_tips = hooks.latest_tips.clone();
-        replica.orderer.set_hooks(Box::new(hooks));
+        replica.set_hooks(Box::new(hooks));
         Self {
             replica,
             latest_tips,
@@ -103,20 +114,19 @@ impl ByzantineReplica {
 impl Core for ByzantineReplica {
     fn handle_event(&mut self, now: Micros, mut event: Event) {
         let attacker = &mut self.attacker;
-        if attacker.has_fault(FaultKind::Censor) && is_request(&event) {
+        if attacker.has_fault(FaultKind::Censor) && is_forward(&event) {
             return;
         }
-        if attacker.has_fault(FaultKind::SkipAdmission)
-            && let Event::Request { request, .. } = &event
-        {
-            self.replica.orderer.submit_unchecked_request(now, request.clone());
-        }
         if attacker.has_fault(FaultKind::WithholdFullForms)
-            && let Event::Request { request, .. } = &event
-            && let Some(request) =
-                self.shard_withholder.create_inconsistent_request(attacker, request)
+            && let Event::FromExecutor(output) = &event
         {
-            self.replica.orderer.submit_unchecked_request(now, request);
+            for request in output.list_submitted_requests() {
+                if let Some(request) =
+                    self.shard_withholder.create_inconsistent_request(attacker, request)
+                {
+                    self.replica.submit_unchecked_request(now, request);
+                }
+            }
         }
         if let Event::Peer { message, .. } = &mut event {
             if attacker.has_fault(FaultKind::WithholdData) {
@@ -228,9 +238,6 @@ impl Core for ByzantineReplica {
     }
 }
 
-fn is_request(event: &Event) -> bool {
-    matches!(
-        event,
-        Event::Request { .. } | Event::Peer { message: PeerMessage::Mempool(Forward { .. }), .. }
-    )
+fn is_forward(event: &Event) -> bool {
+    matches!(event, Event::Peer { message: PeerMessage::Mempool(Forward { .. }), .. })
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 
-use super::{ByzantineReplica, FaultSet, FloodRate, SharedFaults};
+use super::{FaultSet, FloodRate, SharedFaults, create_byzantine_cores};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -31,6 +31,6 @@ pub fn run_byzantine_replica(home_directory: &Path, faults_file: &Path) -> Resul
         }
     })?;
     wulan_node::run_node(home_directory, |replica| {
-        Box::new(ByzantineReplica::new(replica, faults, FloodRate::UNLIMITED, rand::random()))
+        create_byzantine_cores(replica, faults, FloodRate::UNLIMITED, rand::random())
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use wulan_consensus::Message;
-use wulan_replica::{Action, Core, PeerMessage, Replica};
+use wulan_replica::{Action, Core, Orderer, PeerMessage};
 use wulan_types::{Epoch, Micros, ProtocolKind};
 
 use super::attacker::Attacker;
@@ -41,7 +41,7 @@ impl VoteDelay {
         &mut self,
         now: Micros,
         attacker: &Attacker,
-        replica: &Replica,
+        replica: &Orderer,
         actions: &mut Vec<Action>,
     ) {
         let faults = &attacker.faults;
@@ -85,7 +85,7 @@ impl VoteDelay {
     }
 
     /// Returns whether one late voter takes the protocol of `epoch` off its best path.
-    fn needs_every_vote(&mut self, now: Micros, replica: &Replica, epoch: Epoch) -> bool {
+    fn needs_every_vote(&mut self, now: Micros, replica: &Orderer, epoch: Epoch) -> bool {
         if self.protocols.last_key_value().is_none_or(|(&latest, _)| latest < epoch) {
             let status = replica.get_status(now);
             self.protocols.retain(|&known, _| known + 2 >= status.epoch);

@@ -68,6 +68,11 @@ impl Cpu {
         }
     }
 
+    /// Returns whether the work of `thread` lasts beyond `time`.
+    pub fn is_busy_at(&self, thread: Thread, time: Micros) -> bool {
+        self.threads[thread as usize].free_at > time
+    }
+
     /// Returns whether the outputs of the latest iteration of `thread` wait for its end.
     pub fn defers_outputs(&self, thread: Thread, now: Micros) -> bool {
         self.hardware.has_scheduler() && self.get_ready_time(thread, now) > now + WAKEUP_INTERVAL
@@ -77,14 +82,19 @@ impl Cpu {
     pub fn charge_event(&mut self, thread: Thread, now: Micros, event: &Event) {
         let Hardware { event_cost_us, admission_cost_us, ordering_cost_us, .. } = self.hardware;
         let (request_count, request_cost_us) = match event {
-            Event::Request { .. } | Event::Query { .. } => (1, admission_cost_us),
+            // The executor admits a request, and the orderer routes and seals it.
+            Event::Request { .. } | Event::Query { .. } => (1, admission_cost_us / 2.0),
+            Event::FromExecutor(output) => {
+                (output.list_submitted_requests().len(), admission_cost_us / 2.0)
+            }
             Event::Peer { message: PeerMessage::Batch(batch), .. } => {
                 (batch.requests.len(), ordering_cost_us)
             }
             _ => (0, 0.0),
         };
         // The node takes the requests of terminals in groups.
-        let is_grouped = request_cost_us > 0.0 && !matches!(event, Event::Peer { .. });
+        let is_grouped =
+            request_count > 0 && request_cost_us > 0.0 && !matches!(event, Event::Peer { .. });
         let fixed_cost = if is_grouped { 0 } else { event_cost_us };
         let cost = fixed_cost + self.compute_request_cost(request_count, request_cost_us);
         self.charge_serial_work(thread, now, cost);

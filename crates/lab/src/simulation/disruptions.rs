@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 
 use rand::RngExt;
+use wulan_replica::Event;
 use wulan_types::ReplicaId;
 
-use super::machine::PendingCrash;
+use super::machine::{CrashTrigger, PendingCrash};
 use super::plan::{DisruptionKind, NEVER, Plan};
-use super::queue::{MachineIndex, WorldEvent};
+use super::queue::{MachineIndex, ProcessEvent, WorldEvent};
 use super::storage::{DiskCopy, StorageFault, end_storage_fault, start_storage_fault};
 use super::traffic::Traffic;
 use super::world::World;
@@ -62,8 +63,23 @@ impl Disruptions {
                 replicas.iter().for_each(|&id| self.stop_machine(world, index, id.into(), true));
             }
             &DisruptionKind::CrashAtWrite { replica, write_count } => {
-                let crash = PendingCrash { disruption_index: index, write_count };
+                let crash = PendingCrash {
+                    disruption_index: index,
+                    trigger: CrashTrigger::Write,
+                    action_count: write_count,
+                };
                 world.machines[usize::from(replica)].pending_crash = Some(crash);
+            }
+            &DisruptionKind::CrashAtMessage { replica, message_count } => {
+                let crash = PendingCrash {
+                    disruption_index: index,
+                    trigger: CrashTrigger::Message,
+                    action_count: message_count,
+                };
+                world.machines[usize::from(replica)].pending_crash = Some(crash);
+            }
+            &DisruptionKind::StoppedExecutor { replica } => {
+                world.machines[usize::from(replica)].executor_stop_count += 1
             }
             &DisruptionKind::ClockSkew { replica, offset_us } => {
                 world.machines[usize::from(replica)].clock_skew_us += offset_us;
@@ -108,7 +124,11 @@ impl Disruptions {
             &DisruptionKind::FullDisk { replica } => {
                 end_storage_fault(world, replica.into(), create_space_limit(world.plan))
             }
-            &DisruptionKind::CrashAtWrite { replica, .. } => {
+            &DisruptionKind::StoppedExecutor { replica } => {
+                world.machines[usize::from(replica)].executor_stop_count -= 1
+            }
+            &DisruptionKind::CrashAtWrite { replica, .. }
+            | &DisruptionKind::CrashAtMessage { replica, .. } => {
                 let pending_crash = &mut world.machines[usize::from(replica)].pending_crash;
                 pending_crash.take_if(|crash| crash.disruption_index == index);
                 self.end_fault(world, FaultKind::Crash, targets);
@@ -193,7 +213,13 @@ impl Disruptions {
                         .as_mut()
                         .map(|process| std::mem::take(&mut process.deferred_events));
                     for event in deferred.into_iter().flatten() {
-                        world.schedule_for_process(0, target, event);
+                        match &event {
+                            // The executor's next messages must not overtake it.
+                            ProcessEvent::Pass(own) if matches!(**own, Event::FromExecutor(_)) => {
+                                world.machines[target].inbox.push(event)
+                            }
+                            _ => world.schedule_for_process(0, target, event),
+                        }
                     }
                     world.reconnect_machine(target);
                 }

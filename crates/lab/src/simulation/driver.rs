@@ -1,4 +1,4 @@
-//! Drives a replica as the node does: events in, actions out.
+//! Drives a replica's orderer as the node does: events in, actions out.
 
 use std::rc::Rc;
 
@@ -86,6 +86,10 @@ pub(super) fn handle_process_event(
             return Ok(());
         }
     };
+    if event.is_for_executor() {
+        process.executor.events.push(event);
+        return Ok(());
+    }
     process.tracer.observe_event(now, &event);
     machine.cpu.charge_event(Thread::Core, now, &event);
     process.core.handle_event(now - process.started_at, event);
@@ -93,7 +97,7 @@ pub(super) fn handle_process_event(
     Ok(())
 }
 
-/// Polls the replica unless it has deferred actions, performs the actions, and returns the crash that waits for this poll.
+/// Polls the orderer unless it has deferred actions, performs the actions, and returns the crash that waits for this poll.
 pub(super) fn poll_replica(
     world: &mut World,
     router: &mut Router,
@@ -106,11 +110,6 @@ pub(super) fn poll_replica(
         process.polled_at = now;
         actions = process.core.poll(now - process.started_at);
         machine.cpu.charge_poll(Thread::Core, now, &actions);
-        for action in &actions {
-            if let Action::Append(Record::Block(block)) = action {
-                machine.cpu.charge_execution(Thread::Core, now, block.entries.len());
-            }
-        }
         if !actions.is_empty() && machine.cpu.defers_outputs(Thread::Core, now) {
             process.deferred_actions = actions;
             return Ok(None);
@@ -120,12 +119,7 @@ pub(super) fn poll_replica(
     let deadline = process.started_at + process.core.get_deadline();
     let needs_timer =
         std::mem::replace(&mut process.wake_at, deadline) != deadline || deadline <= now;
-    let crash = machine.pending_crash.take_if(|crash| {
-        let write_count =
-            actions.iter().filter(|action| matches!(action, Action::Append(_))).count();
-        crash.write_count = crash.write_count.saturating_sub(write_count);
-        crash.write_count == 0
-    });
+    let crash = machine.pending_crash.take_if(|crash| crash.count_actions(&mut actions));
     if crash.is_some() && world.rng.random_bool(0.5) {
         actions.truncate(world.rng.random_range(0..=actions.len()));
     }
@@ -151,7 +145,7 @@ fn start_sync(world: &mut World, index: MachineIndex) {
     }
 }
 
-fn perform_action(
+pub(super) fn perform_action(
     world: &mut World,
     router: &mut Router,
     index: MachineIndex,
@@ -201,7 +195,18 @@ fn perform_action(
             .for_each(|own| own.committee = committee.clone()),
         Action::SetRoster(_) | Action::AssignBank { .. } | Action::AssignConnection { .. } => {}
         Action::SetKeyHistory(history) => apply_key_history(world, index, history)?,
-        Action::ToExecutor(_) | Action::ToOrderer(_) => unreachable!("Replica routes these"),
+        Action::ToExecutor(input) => {
+            if let Some(process) = &mut world.machines[index].process {
+                process.executor.inputs.push_input(input);
+                world.counts.max_executor_input_count = world
+                    .counts
+                    .max_executor_input_count
+                    .max(process.executor.inputs.count_required_inputs());
+            }
+        }
+        Action::ToOrderer(output) => world.machines[index]
+            .inbox
+            .push(ProcessEvent::Pass(Box::new(Event::FromExecutor(output)))),
         Action::Run(job) => {
             let cpu = &mut world.machines[index].cpu;
             let delay = if let Some(request_count) = job.get_coded_request_count() {

@@ -9,6 +9,7 @@ use super::check::CheckResult;
 use super::cpu::Thread;
 use super::disruptions::Disruptions;
 use super::driver::{handle_process_event, poll_replica};
+use super::executor::run_executor;
 use super::operator::Operator;
 use super::plan::Plan;
 use super::progress::{Progress, record_recoveries, start_phase};
@@ -80,6 +81,30 @@ impl<'a> Simulation<'a> {
 
     /// Handles a machine's events of this tick together, while its state is in the CPU's cache.
     fn run_machine(&mut self, index: MachineIndex) -> CheckResult {
+        let inbox = &mut self.world.machines[index].inbox;
+        let submissions =
+            inbox.extract_if(.., |event| matches!(event, ProcessEvent::Submit { .. }));
+        for event in submissions.collect::<Vec<_>>() {
+            handle_process_event(&mut self.world, index, event)?;
+        }
+        self.run_executor(index)?;
+        self.run_orderer(index)?;
+        let event_count = self.world.machines[index].inbox.len();
+        self.run_executor(index)?;
+        if self.world.machines[index].inbox.len() > event_count {
+            self.schedule_wake_up(index, self.world.queue.now + 1);
+        }
+        Ok(())
+    }
+
+    fn run_executor(&mut self, index: MachineIndex) -> CheckResult {
+        if let Some(crash) = run_executor(&mut self.world, &mut self.router, index)? {
+            self.disruptions.stop_machine(&mut self.world, crash.disruption_index, index, false);
+        }
+        Ok(())
+    }
+
+    fn run_orderer(&mut self, index: MachineIndex) -> CheckResult {
         let (now, machine) = (self.world.queue.now, &mut self.world.machines[index]);
         if machine.inbox.is_empty() && !machine.needs_poll && !machine.has_deferred_actions() {
             return Ok(());

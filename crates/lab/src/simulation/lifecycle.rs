@@ -5,19 +5,20 @@ use std::sync::Arc;
 use rand::RngExt;
 use wulan_client::ConnectionFailure;
 use wulan_node::Violators;
-use wulan_replica::{Core, Recovery, Setup};
+use wulan_replica::{Cores, Recovery, Setup};
 use wulan_types::{
     Digest, KeyHistory, Keyring, LinkMeasurement, MILLISECOND, Micros, mark_coverage,
 };
 
 use super::check::CheckResult;
+use super::executor::ExecutorThread;
 use super::machine::Process;
 use super::operator::keep_longer_history;
 use super::queue::{MachineIndex, TerminalEvent, WorldEvent};
 use super::stage::Stage;
 use super::storage::{DiskCopy, RecoveredState, StartError};
 use super::world::World;
-use crate::byzantine::{ByzantineReplica, FloodRate};
+use crate::byzantine::{FloodRate, create_byzantine_cores};
 
 /// Virtual time has no "as fast as it can".
 const FLOOD_RATE: FloodRate = FloodRate { interval: 20 * MILLISECOND, message_count: 4 };
@@ -103,15 +104,14 @@ impl World<'_> {
             recovery.mark_copy();
         }
         let (replica, fault_seed) = (recovery.finish(0, state.reports_loss), self.rng.random());
-        let core: Box<dyn Core> = match &machine.faults {
-            Some(faults) => {
-                Box::new(ByzantineReplica::new(replica, faults.clone(), FLOOD_RATE, fault_seed))
-            }
-            None => Box::new(replica),
+        let Cores { orderer, executor } = match &machine.faults {
+            Some(faults) => create_byzantine_cores(replica, faults.clone(), FLOOD_RATE, fault_seed),
+            None => replica.into(),
         };
         let replica_count = self.plan.scenario.replicas;
         machine.process = Some(Process {
-            core,
+            core: orderer,
+            executor: ExecutorThread::new(executor),
             tracer: wulan_node::trace::Tracer::new(machine.id),
             started_at: self.queue.now,
             wake_at: 0,

@@ -16,7 +16,9 @@ use crate::workload::TerminalIndex;
 
 /// What a crash loses.
 pub(super) struct Process {
+    /// The orderer.
     pub core: Box<dyn Core>,
+    pub executor: super::executor::ExecutorThread,
     pub tracer: Tracer,
     /// The zero of the process's monotonic clock.
     pub started_at: Micros,
@@ -57,10 +59,38 @@ impl Process {
     }
 }
 
-/// A crash that waits for a write.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum CrashTrigger {
+    Write,
+    /// Between the orderer and the executor, in either direction.
+    Message,
+}
+
+/// A crash that waits for `action_count` actions of the kind `trigger`.
 pub(super) struct PendingCrash {
     pub disruption_index: usize,
-    pub write_count: usize,
+    pub trigger: CrashTrigger,
+    pub action_count: usize,
+}
+
+impl PendingCrash {
+    /// Counts `actions`. Returns whether the crash is due, and then removes those from its message on.
+    pub fn count_actions(&mut self, actions: &mut Vec<Action>) -> bool {
+        let index = actions.iter().position(|action| {
+            let is_counted = match self.trigger {
+                CrashTrigger::Write => matches!(action, Action::Append(_)),
+                CrashTrigger::Message => {
+                    matches!(action, Action::ToExecutor(_) | Action::ToOrderer(_))
+                }
+            };
+            self.action_count = self.action_count.saturating_sub(is_counted.into());
+            self.action_count == 0
+        });
+        if let Some(index) = index.filter(|_| self.trigger == CrashTrigger::Message) {
+            actions.truncate(index);
+        }
+        index.is_some()
+    }
 }
 
 #[derive(Default)]
@@ -90,6 +120,8 @@ pub(super) struct Machine {
     pub stop_count: u32,
     pub pause_count: u32,
     pub isolation_count: u32,
+    /// How many stop its executor alone.
+    pub executor_stop_count: u32,
     pub key_table: wulan_types::KeyTable,
     pub space_limit_count: u32,
     pub pending_crash: Option<PendingCrash>,

@@ -13,6 +13,7 @@ mod cpu;
 mod disruptions;
 mod driver;
 mod event_loop;
+mod executor;
 mod hardware;
 mod invariants;
 mod lifecycle;

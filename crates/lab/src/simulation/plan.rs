@@ -108,7 +108,7 @@ pub enum ChangeKind {
     Theft,
 }
 
-/// The random imperfections of the machines. The last three end with the last phase.
+/// The random imperfections of the machines. The last five end with the last phase.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Noise {
@@ -123,6 +123,11 @@ pub struct Noise {
     pub duplicate_fraction: f64,
     /// The probability that a message takes up to half a second longer.
     pub straggler_fraction: f64,
+    /// The probability that an iteration of an executor stalls before its block's outputs leave.
+    #[serde(default)]
+    pub executor_stall_fraction: f64,
+    #[serde(default)]
+    pub mean_executor_stall_us: Micros,
 }
 
 impl Default for Noise {
@@ -135,6 +140,8 @@ impl Default for Noise {
             drop_fraction: 0.0,
             duplicate_fraction: 0.0,
             straggler_fraction: 0.0,
+            executor_stall_fraction: 0.0,
+            mean_executor_stall_us: 0,
         }
     }
 }
@@ -171,6 +178,15 @@ pub enum DisruptionKind {
     CrashAtWrite {
         replica: ReplicaId,
         write_count: usize,
+    },
+    /// Crashes the replica in place of the `message_count`-th next message between its orderer and its executor.
+    CrashAtMessage {
+        replica: ReplicaId,
+        message_count: usize,
+    },
+    /// The replica's orderer keeps running.
+    StoppedExecutor {
+        replica: ReplicaId,
     },
     ClockSkew {
         replica: ReplicaId,

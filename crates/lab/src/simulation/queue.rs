@@ -47,8 +47,8 @@ impl ProcessEvent {
     /// Returns whether the node's inbox would keep it until the next tick.
     pub fn waits_for_tick(&self, tick: Tick) -> bool {
         match self {
-            Self::Deliver { .. } | Self::Submit { .. } => true,
-            Self::Reconnect(_) | Self::Measure | Self::Wake => false,
+            Self::Deliver { .. } => true,
+            Self::Submit { .. } | Self::Reconnect(_) | Self::Measure | Self::Wake => false,
             _ => !tick.is_open,
         }
     }

@@ -181,7 +181,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
             },
             ..sampler.sample_config(is_stable)
         },
-        noise: sampler.sample_noise(),
+        noise: sampler.sample_noise(seed),
         skips_startup: sampler.rng.random_bool(0.2),
         skips_suspension: sampler.rng.random_bool(0.5),
         bundles_eagerly: has_gateways(seed),
@@ -355,7 +355,10 @@ impl PlanSampler {
         config
     }
 
-    fn sample_noise(&mut self) -> Noise {
+    fn sample_noise(&mut self, seed: u64) -> Noise {
+        // The seed decides, so that all other choices of a plan stay as they were.
+        let (executor_stall_fraction, stall_ms) =
+            [(0.0, 0), (0.3, 4), (0.0, 0), (0.02, 150)][(seed / 11 % 4) as usize];
         Noise {
             tick_us: self.choose_item(&[250, 1_000, 2_000]),
             mean_sync_us: self.choose_item(&[400, 400, 4_000, 20_000]),
@@ -364,6 +367,8 @@ impl PlanSampler {
             drop_fraction: self.choose_item(&[0.0, 0.0, 0.0, 0.005, 0.03, 0.15]),
             duplicate_fraction: self.choose_item(&[0.0, 0.02]),
             straggler_fraction: self.choose_item(&[0.0, 0.0, 0.01, 0.1]),
+            executor_stall_fraction,
+            mean_executor_stall_us: stall_ms * MILLISECOND,
         }
     }
 

@@ -38,6 +38,7 @@ pub(super) struct Counts {
     pub port: super::port_state::PortCounts,
     pub forgery_count: usize,
     pub suspension_count: usize,
+    pub max_executor_input_count: usize,
     pub adversary_proposal_count: usize,
     pub adversary_request_count: usize,
     pub recovered_member_count: usize,
@@ -162,6 +163,15 @@ impl<'a> World<'a> {
         self.rng.random_range(mean / 2..=mean + mean / 2)
     }
 
+    /// Returns the machine's Unix time minus the monotonic time of its process.
+    pub fn get_clock_offset(&self, index: MachineIndex) -> i64 {
+        let machine = &self.machines[index];
+        let started_at = machine.process.as_ref().map_or(0, |process| process.started_at);
+        (UNIX_START + started_at) as i64
+            + machine.clock_skew_us
+            + get_startup_skew(self.plan, &self.stage, machine.id)
+    }
+
     /// Returns true with `probability` until the healing.
     pub fn sample_link_fault(&mut self, probability: f64) -> bool {
         probability > 0.0
@@ -273,6 +283,7 @@ impl<'a> World<'a> {
     }
 
     pub fn measure_environment(&mut self, index: MachineIndex) {
+        let clock_offset_us = self.get_clock_offset(index);
         let (now, id) = (self.queue.now, self.machines[index].id);
         let is_reachable: Vec<_> = (self.keys.committee.get_ids())
             .map(|peer| peer == id || self.find_reachable_peer(index, peer).is_some())
@@ -311,9 +322,7 @@ impl<'a> World<'a> {
             egress_queue_us,
             egress_bytes_per_s: self.links.get_bandwidth(id),
             sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
-            clock_offset_us: (UNIX_START + process.started_at) as i64
-                + machine.clock_skew_us
-                + get_startup_skew(self.plan, &self.stage, machine.id),
+            clock_offset_us,
             is_disk_full: statistics.is_disk_full,
             awaits_space: store.awaits_space(),
             // A simulated archive that stops counts as given up.

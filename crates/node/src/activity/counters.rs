@@ -17,6 +17,7 @@ pub(crate) struct Counters {
     pub tick_interval_us: Gauge,
     pub core_events: Counter,
     pub core_busy_us: Counter,
+    pub executor_busy_us: Counter,
     pub verified_signatures: Counter,
     pub signature_groups: Counter,
     pub terminal_messages: Counter,

@@ -94,12 +94,16 @@ fn register_activity(registry: &mut Registry, activity: &Activity) {
     }
     let tick_seconds = ConstGauge::new(convert_to_seconds(counters.tick_interval_us.get() as u64));
     registry.register("tick_seconds", "Interval of the tick", tick_seconds);
-    let busy_seconds = ConstCounter::new(convert_to_seconds(counters.core_busy_us.get()));
-    registry.register(
-        "core_busy_seconds",
-        "Time that the core thread spent in turns",
-        busy_seconds,
-    );
+    for (name, help, counter) in [
+        ("core_busy_seconds", "Time that the core thread spent in turns", &counters.core_busy_us),
+        (
+            "executor_busy_seconds",
+            "Time that the executor's thread spent in turns",
+            &counters.executor_busy_us,
+        ),
+    ] {
+        registry.register(name, help, ConstCounter::new(convert_to_seconds(counter.get())));
+    }
     let dropped_lines = ConstCounter::new(get_dropped_line_count());
     registry.register("dropped_log_lines", "Lines that were not written", dropped_lines);
     let sent_bytes = counters.sent_message_bytes.clone();

@@ -13,7 +13,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use wulan_replica::{Core, Replica};
+use wulan_replica::{Cores, Replica};
 use wulan_storage::Recovery;
 
 use self::node::Node;
@@ -30,11 +30,11 @@ use crate::process::{
 };
 
 /// Runs the replica of `home_directory` until SIGTERM or SIGINT. `wrap` turns the recovered
-/// replica into the state machine to drive.
+/// replica into the state machines to drive.
 ///
 /// The node takes over the process: a panic or a failed write ends it with exit code 1, and the
 /// caller should exit after this returns.
-pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Box<dyn Core>) -> Result<()> {
+pub fn run_node(home_directory: &Path, wrap: impl FnOnce(Replica) -> Cores) -> Result<()> {
     let signals = ServiceSignals::install_handlers()?;
     let config = Home::read_config(home_directory)?;
     start_logging(config.log_format)?;
@@ -48,7 +48,7 @@ fn run_replica(
     home_directory: &Path,
     config: &NodeConfig,
     signals: &ServiceSignals,
-    wrap: impl FnOnce(Replica) -> Box<dyn Core>,
+    wrap: impl FnOnce(Replica) -> Cores,
 ) -> Result<()> {
     let limits = ConnectionLimits::new(raise_file_limit(), config);
     // `/live` precedes every access to the data directory, whose duration has no bound.
@@ -63,9 +63,10 @@ fn run_replica(
     operator_port.set_progress("replaying the log".into());
     node.start_archive_polls()?;
     let (replica, log) = node.recover_replica(recovery)?;
-    let core_loop = node.start_workers(wrap(replica), log)?;
+    let (core_loop, executor_loop) = node.start_workers(wrap(replica), log)?;
     let mut signal_count = signals.subscribe_to_terminations();
     let ports = TerminalPorts::open_ports(&node, api_acceptor)?;
+    let executor_thread = spawn_thread("executor", move || executor_loop.run_loop())?;
     let core_thread = spawn_thread("core", move || core_loop.run_loop())?;
     report_readiness();
     addresses::start_address_check(&node.home)?;
@@ -76,7 +77,9 @@ fn run_replica(
     });
     crate::status::record_stop(&node.status);
     node.inbox.close_queues();
-    core_thread.join().expect("a panic ends the process");
+    for thread in [executor_thread, core_thread] {
+        thread.join().expect("a panic ends the process");
+    }
     tracing::info!("stopped");
     Ok(())
 }

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::{Context, Result};
 use tokio::runtime::Runtime;
 use wulan_migration::UpgradeResponder;
-use wulan_replica::{Core, Event, Replica, Setup};
+use wulan_replica::{Cores, Event, Replica, Setup};
 use wulan_storage::{Log, Storage};
 use wulan_types::{ClientMessage, Committee, Digest, KeyHistory, Keyring};
 
@@ -18,6 +18,7 @@ use crate::activity::Activity;
 use crate::archive::ArchiveLink;
 use crate::clock::Clock;
 use crate::core_loop::{CoreLoop, Outputs};
+use crate::executor_loop::ExecutorLoop;
 use crate::history::HistoryWriter;
 use crate::home::Home;
 use crate::inbox::Inbox;
@@ -162,7 +163,8 @@ impl Node {
         Ok((recovery.finish(now, summary.is_damaged), log))
     }
 
-    pub fn start_workers(&self, core: Box<dyn Core>, log: Log) -> Result<CoreLoop> {
+    pub fn start_workers(&self, cores: Cores, log: Log) -> Result<(CoreLoop, ExecutorLoop)> {
+        let Cores { orderer: core, executor } = cores;
         let config = &self.home.config;
         let decided_epoch = core.get_status(self.clock.get_time()).epoch;
         self.activity.open_event_log(&self.home.data_directory, decided_epoch);
@@ -215,8 +217,17 @@ impl Node {
             file.with_context(|| format!("cannot open trace_file {}", path.display()))
         };
         let trace_file = config.trace_file.as_deref().map(open_traces).transpose()?;
-        Ok(CoreLoop {
-            clock_steps: Default::default(),
+        let jobs = JobQueues::start_threads(&self.storage, &self.inbox)?;
+        let executor_loop = ExecutorLoop {
+            executor,
+            inbox: self.inbox.clone(),
+            sessions: self.sessions.clone(),
+            jobs: jobs.clone(),
+            tracer: self.activity.tracer.clone(),
+            counters: counters.clone(),
+            clock: self.clock,
+        };
+        let core_loop = CoreLoop {
             core,
             inbox: self.inbox.clone(),
             outputs: Outputs {
@@ -227,7 +238,8 @@ impl Node {
                 log,
                 verifier: self.verifier.clone(),
                 sessions: self.sessions.clone(),
-                jobs: JobQueues::start_threads(&self.storage, &self.inbox)?,
+                jobs,
+                inbox: self.inbox.clone(),
                 reclaimer: start_reclaimer()?,
                 recorder: Recorder::start_thread(self.activity.clone(), history, trace_file)?,
                 unrecorded_blocks: Vec::new(),
@@ -237,6 +249,7 @@ impl Node {
             status: self.status.clone(),
             tracer: self.activity.tracer.clone(),
             clock: self.clock,
-        })
+        };
+        Ok((core_loop, executor_loop))
     }
 }

@@ -57,7 +57,10 @@ impl Fixture {
         let (mut backlog, mut events) = (Backlog::default(), VecDeque::new());
         while events.len() < count {
             assert!(Instant::now() < deadline, "{} of {count} events arrived", events.len());
-            take_events(&self.inbox, &mut backlog, Duration::from_millis(100));
+            take_events(&self.inbox, &mut backlog, Duration::from_millis(1));
+            let mut executor_backlog = crate::executor_inbox::ExecutorBacklog::default();
+            self.inbox.executor.take_events(&mut executor_backlog, Instant::now());
+            events.append(&mut executor_backlog.terminal_events);
             events.append(&mut backlog.completions);
             backlog.sources.iter_mut().for_each(|source| events.append(source));
         }

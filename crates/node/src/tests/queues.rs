@@ -18,7 +18,7 @@ fn a_flooding_peer_fills_only_its_own_queue() {
 
     let mut backlog = Backlog::default();
     take_events(&inbox, &mut backlog, Duration::ZERO);
-    assert_eq!(backlog.sources.iter().map(VecDeque::len).collect::<Vec<_>>(), [0, 32, 1, 0, 0]);
+    assert_eq!(backlog.sources.iter().map(VecDeque::len).collect::<Vec<_>>(), [0, 32, 1, 0]);
 
     // The core takes no more of a peer's events until it has handled the previous ones.
     assert_eq!((0..1_000).filter(|_| push_megabyte(1)).count(), 32);
@@ -123,9 +123,8 @@ fn concurrent_workers_lose_no_work() {
 #[test]
 fn peers_keep_their_share_of_a_slow_iteration() {
     for (duration, peer_count) in [(0, 3), (400_000, 6), (400_000, 30)] {
-        let [peer_slice, terminal_slice] =
-            crate::core_loop::compute_time_slices(duration, peer_count);
-        assert!(2 * peer_count as u64 * peer_slice >= terminal_slice, "{peer_slice} of {duration}");
+        let time_slice = crate::core_loop::compute_time_slice(duration, peer_count);
+        assert!(4 * peer_count as u64 * time_slice >= duration, "{time_slice} of {duration}");
     }
 }
 

@@ -20,8 +20,24 @@ use crate::queries::IncompleteAnswer;
 /// A message from the orderer to the executor.
 pub struct ExecutorInput(pub(crate) Input);
 
+impl ExecutorInput {
+    /// Returns the epoch and the slot of the cut whose commit this reports.
+    pub fn get_committed_slot(&self) -> Option<(Epoch, Slot)> {
+        let Input::Cut { cut, is_committed: true } = &self.0 else { return None };
+        Some((cut.epoch, cut.slot))
+    }
+}
+
 /// A message from the executor to the orderer.
 pub struct ExecutorOutput(pub(crate) Output);
+
+impl ExecutorOutput {
+    /// Lists the requests that this submits to the lanes.
+    pub fn list_submitted_requests(&self) -> impl ExactSizeIterator<Item = &Request> {
+        let submissions = if let Output::Submissions(own) = &self.0 { &own[..] } else { &[] };
+        submissions.iter().map(|submission| &submission.request)
+    }
+}
 
 pub(crate) enum Input {
     /// Replaces the previous ones.

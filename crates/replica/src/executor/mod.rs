@@ -90,6 +90,17 @@ impl Executor {
         }
     }
 
+    /// Submits `request` without any admission check, as a Byzantine member can.
+    pub fn submit_unchecked_request(&mut self, request: wulan_types::Request) {
+        let bank = self.context.own_bank.unwrap_or_default();
+        self.context.submit_request(Submission {
+            request,
+            bank,
+            is_administration: false,
+            repeating_connection: None,
+        });
+    }
+
     pub(crate) fn create_summary(&mut self) -> LedgerSummary {
         self.summarizer.create_summary(&self.blocks.ledger, self.context.get_committee())
     }

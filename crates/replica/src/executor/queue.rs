@@ -9,6 +9,8 @@ use super::messages::{ExecutorInput, Input, count_request_bytes};
 
 /// The limit on the messages that one member causes and that may be lost.
 const MAX_MEMBER_BYTES: usize = 8 << 20;
+/// What each of them costs besides its requests. It bounds the search for a replaced message.
+const MESSAGE_OVERHEAD_BYTES: usize = 1_024;
 
 impl Input {
     /// Returns the member that causes this message, and its size, if its loss costs only time.
@@ -25,7 +27,7 @@ impl Input {
             }
             _ => return None,
         };
-        Some((member, size_of::<Self>() + byte_count))
+        Some((member, MESSAGE_OVERHEAD_BYTES + byte_count))
     }
 
     fn replaces_input(&self, earlier: &Self) -> bool {
@@ -49,6 +51,7 @@ impl Input {
 pub struct ExecutorQueue {
     inputs: Vec<ExecutorInput>,
     member_bytes: BTreeMap<ReplicaId, usize>,
+    droppable_count: usize,
     is_urgent: bool,
 }
 
@@ -60,6 +63,7 @@ impl ExecutorQueue {
                 return;
             }
             *member_bytes += byte_count;
+            self.droppable_count += 1;
         } else if let Some(index) =
             self.inputs.iter().rposition(|earlier| input.0.replaces_input(&earlier.0))
         {
@@ -75,8 +79,9 @@ impl ExecutorQueue {
         self.is_urgent
     }
 
-    pub fn get_input_count(&self) -> usize {
-        self.inputs.len()
+    /// Counts the messages that no limit in bytes covers.
+    pub fn count_required_inputs(&self) -> usize {
+        self.inputs.len() - self.droppable_count
     }
 
     /// The executor must handle all of them before any other event.

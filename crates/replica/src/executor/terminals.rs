@@ -6,7 +6,7 @@ use wulan_types::{
     PublicKey, Query, QueryKind, Refusal, Request,
 };
 
-use super::{BlockExecutor, Context, Executor, Forward, Output};
+use super::{BlockExecutor, Conditions, Context, Executor, Forward, Output};
 use crate::ConnectionId;
 use crate::idle::{MAX_CLOCK_DRIFT, STALL_TIMEOUT};
 use crate::ledger_time::MAX_CLOCK_STEP;
@@ -27,14 +27,13 @@ pub(super) struct DeferredLookup {
     received_at: Micros,
 }
 
-fn get_service_level(context: &Context) -> ServiceLevel {
-    let conditions = &context.conditions;
+fn get_service_level(conditions: &Conditions, now: Micros, clock_offset_us: i64) -> ServiceLevel {
     // A frozen virtual machine learns of the pause only by a step of its wall clock, and the
     // terminals' queued messages can overtake the orderer's measurement of it.
-    let step_us = context.clock_offset_us.saturating_sub(conditions.clock_offset_us);
+    let step_us = clock_offset_us.saturating_sub(conditions.clock_offset_us);
     if !conditions.is_available {
         ServiceLevel::Unavailable
-    } else if context.now < conditions.current_until && step_us <= MAX_CLOCK_DRIFT as i64 {
+    } else if now < conditions.current_until && step_us <= MAX_CLOCK_DRIFT as i64 {
         ServiceLevel::Current
     } else {
         ServiceLevel::Stale
@@ -51,7 +50,7 @@ fn create_inputs<'a>(context: &Context, blocks: &'a BlockExecutor) -> ServiceInp
         },
         certified_height: context.certified_height,
         certified_at: context.certified_at,
-        service_level: get_service_level(context),
+        service_level: get_service_level(&context.conditions, context.now, context.clock_offset_us),
     }
 }
 
@@ -163,4 +162,12 @@ impl Executor {
         let sample = forward.requests.extract_if(.., is_dropped).last().map(Box::new);
         self.context.send_output(Output::Forward { forward, sample });
     }
+}
+
+#[test]
+fn step_of_the_wall_clock_makes_the_state_stale_before_the_orderer_has_measured_it() {
+    let conditions = Conditions { is_available: true, current_until: 100, ..Conditions::default() };
+    let is_current =
+        |(now, offset_us)| get_service_level(&conditions, now, offset_us) == ServiceLevel::Current;
+    assert_eq!([(99, 500), (99, 8_000_000), (100, 0)].map(is_current), [true, false, false]);
 }
