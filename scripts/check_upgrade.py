@@ -8,6 +8,7 @@ From release 0.5.0 on, it needs the Python package. From 0.6.0, it upgrades one 
 import argparse
 import csv
 import json
+import os
 import random
 import re
 import socket
@@ -495,6 +496,8 @@ def main() -> None:
     parser.add_argument("--row-count", type=int, default=600)
     parser.add_argument("--protocol", default="pbft", help="the one that runs at the kill")
     arguments = parser.parse_args()
+    # The earlier releases needed no such choice.
+    os.environ.update(WULAN_ALLOW_UNREFERENCED="1", WULAN_DERIVE_REFERENCES="1")
     with ExitStack() as cleanup:
         directory = Path(cleanup.enter_context(tempfile.TemporaryDirectory()))
         old = Cluster(arguments.old, directory, cleanup)

@@ -193,7 +193,8 @@ impl<'a> Simulation<'a> {
                 }
                 self.operator.advance_changes(&mut self.world)?;
                 self.router.thief.run_round(&mut self.world);
-                let open_count = self.operator.count_open_changes(&self.world);
+                let open_count = self.operator.count_open_changes(&self.world)
+                    + usize::from(self.operator.is_upgrade_open(&self.world));
                 self.progress.check_progress(&mut self.world, &mut self.terminals, open_count)?
             }
         }

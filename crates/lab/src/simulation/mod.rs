@@ -39,6 +39,7 @@ mod terminals;
 mod thief;
 mod traffic;
 mod unused_keys;
+mod upgrade;
 mod wire;
 mod world;
 
@@ -58,3 +59,4 @@ pub use storage::{FileClass, StorageFault, StorageSettings};
 pub use sweep::{Sweep, run_sweep};
 pub use thief::strategy::ThiefStrategy;
 pub use traffic::Traffic;
+pub use upgrade::PlannedUpgrade;

@@ -92,17 +92,32 @@ pub(super) struct Operator {
     matched_count: usize,
     /// The replica that got the latest submission.
     entry_index: Option<MachineIndex>,
+    upgrade: super::upgrade::Upgrade,
+    propose_upgrade_at: Micros,
 }
 
 impl Operator {
     pub fn new(plan: &Plan) -> Self {
         let changes = plan.changes.iter().copied().enumerate().map(Change::new).collect();
-        Self { changes, matched_count: 0, entry_index: None }
+        Self {
+            changes,
+            matched_count: 0,
+            entry_index: None,
+            upgrade: Default::default(),
+            propose_upgrade_at: 0,
+        }
     }
 
     pub fn count_open_changes(&self, world: &World) -> usize {
         let open = self.changes.iter().filter(|own| !matches!(own.state, ChangeState::Complete));
         if matches!(world.stage, Stage::Startup) { 0 } else { open.count() }
+    }
+
+    /// Returns whether the planned proposal of the latest rules has yet to be applied.
+    pub fn is_upgrade_open(&self, world: &World) -> bool {
+        world.plan.upgrade.is_some()
+            && !matches!(world.stage, Stage::Startup)
+            && !self.upgrade.is_applied
     }
 
     /// Makes the replacement of the stolen keys of `bank` the next change.
@@ -140,6 +155,12 @@ impl Operator {
                 }
                 _ => {}
             }
+        }
+        if world.queue.now >= self.propose_upgrade_at
+            && let Some(request) = self.upgrade.poll_request(world)
+        {
+            self.propose_upgrade_at = world.queue.now + RESUBMISSION_INTERVAL;
+            self.submit_request(world, request);
         }
         if self.count_open_changes(world) == 0 {
             copy_change_file(world);
@@ -197,7 +218,7 @@ impl Operator {
         Some(())
     }
 
-    /// Sends the request to the next ready replica. It is signed again only if it cannot succeed.
+    /// Submits the request of a change. It is signed again only if it cannot succeed.
     fn submit_change(&mut self, world: &mut World, index: usize) {
         let (change, now) = (&mut self.changes[index], world.queue.now);
         let ChangeState::Submitted { request, .. } = &change.state else { return };
@@ -221,10 +242,15 @@ impl Operator {
             !has_failed && UNIX_START + now > request.id.created_at,
         );
         let request = if has_failed { change.sign_request(world) } else { request.clone() };
-        let message = wulan_types::encode(&ClientMessage::Request(request.clone())).into();
-        change.state = ChangeState::Submitted { request, resubmit_at: now + RESUBMISSION_INTERVAL };
+        let resubmit_at = now + RESUBMISSION_INTERVAL;
+        change.state = ChangeState::Submitted { request: request.clone(), resubmit_at };
+        self.submit_request(world, request);
+    }
 
-        let replica_count = world.plan.scenario.replicas;
+    /// Sends `request` to the next ready replica.
+    fn submit_request(&mut self, world: &mut World, request: Request) {
+        let message = wulan_types::encode(&ClientMessage::Request(request)).into();
+        let (replica_count, now) = (world.plan.scenario.replicas, world.queue.now);
         let first_index = self.entry_index.map_or(0, |index| index + 1);
         let candidates = (first_index..first_index + replica_count).map(|own| own % replica_count);
         self.entry_index = candidates.min_by_key(|&candidate| {

@@ -63,6 +63,8 @@ pub struct Plan {
     /// A process of such a replica that starts within its interval supports the next rules version.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub next_rules: Vec<(ReplicaId, std::ops::Range<Micros>)>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub upgrade: Option<super::PlannedUpgrade>,
     /// Changes of keys and addresses, in order.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub changes: Vec<PlannedChange>,
@@ -333,6 +335,7 @@ impl Plan {
             idle_start_us: 0,
             skips_suspension: false,
             next_rules: Vec::new(),
+            upgrade: None,
             changes: Vec::new(),
             operator: OperatorOptions::default(),
             thief: ThiefStrategy::default(),

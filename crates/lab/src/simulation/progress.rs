@@ -112,6 +112,7 @@ impl Progress {
                 if probes.iter().any(|probe| !matches!(probe.answer, Answer::Receipt { .. })) {
                     world.stage = Stage::Recovery;
                 } else if statuses.iter().all(has_advanced)
+                    && (world.plan.upgrade.is_none() || world.has_latest_rules())
                     && !has_suspended_link(world, &statuses)
                     && (world.plan.storage.permits_gaps
                         || world.history.is_history_complete(

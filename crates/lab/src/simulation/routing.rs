@@ -182,6 +182,9 @@ impl<'a> Router<'a> {
         extra_delay: Micros,
     ) {
         let (from, noise) = (world.machines[index].id, &world.plan.noise);
+        if !message.get_link_versions().contains(&world.get_link_version(from, peer)) {
+            return;
+        }
         let is_hedge = matches!(&**message, PeerMessage::Batch(batch) if !batch.get_assigned_form(peer).contains_form(batch.get_form()));
         world.counts.hedge_count += usize::from(is_hedge && !world.machines[index].is_byzantine);
         let is_listening = |&target: &MachineIndex| {

@@ -10,8 +10,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use wulan_replica::ReplicaConfig;
 use wulan_types::{
-    MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits, ReplicaId, Replication,
-    SECOND, TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
+    LATEST_RULES_VERSION, MILLISECOND, Micros, Parameters, Policy, ProtocolKind, ReferenceLimits,
+    ReplicaId, Replication, SECOND, TRANSFER_OVERHEAD_BYTES, VoteKind, get_fault_bound,
 };
 
 use super::plan::{Disruption, DisruptionKind, NEVER, Noise, OperatorOptions, Plan};
@@ -146,9 +146,12 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     if seed.is_multiple_of(15) && scenario.replicas == 4 {
         parameters.synthetic_reference_count = 4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
     }
-    // One seed in seven has the genesis of an earlier release.
-    parameters.rules_version =
-        Some(if seed % 7 == 6 { 4 } else { wulan_types::LATEST_RULES_VERSION });
+    // Three seeds in seven have the genesis of an earlier release.
+    parameters.rules_version = Some(match seed % 7 {
+        4 | 5 => LATEST_RULES_VERSION - 1,
+        6 => 4,
+        _ => LATEST_RULES_VERSION,
+    });
     parameters.policy = options.policy.unwrap_or(parameters.policy);
     let twins = if has_adversary {
         Vec::new()
@@ -186,6 +189,7 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
         skips_suspension: sampler.rng.random_bool(0.5),
         bundles_eagerly: has_gateways(seed),
         next_rules: Vec::new(),
+        upgrade: None,
         changes,
         operator: OperatorOptions {
             overlaps_changes: sampler.rng.random(),
@@ -205,6 +209,16 @@ pub fn sample_plan(seed: u64, options: SampleOptions) -> Plan {
     sampler.add_storage(&mut plan);
     if sampler.has_clock_jump {
         start_with_wrong_clocks(&mut plan);
+    }
+    // A quarter of those keep their rules to the end.
+    if plan.parameters.rules_version != Some(LATEST_RULES_VERSION) && sampler.rng.random_bool(0.75)
+    {
+        let (start, previous_count) = (
+            sampler.rng.random_range(0..sampler.duration),
+            sampler.rng.random_range(0..=sampler.replica_count),
+        );
+        let previous_members = sampler.sample_replicas(previous_count);
+        plan.upgrade = Some(super::PlannedUpgrade { start, previous_members });
     }
     plan
 }

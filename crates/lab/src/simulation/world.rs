@@ -66,6 +66,8 @@ pub(super) struct World<'a> {
     pub twin_partition: &'a [ReplicaId],
     /// The keys that the thief keeps after their replacement.
     pub stolen_keys: Vec<MemberKey>,
+    /// Those whose links have the previous release's version.
+    pub previous_members: Vec<ReplicaId>,
     /// The changes that the operators have completed.
     pub change_file: Option<Arc<KeyHistory>>,
     /// The copy of `change_file` in every home directory, which outlasts a loss of the disk.
@@ -129,6 +131,11 @@ impl<'a> World<'a> {
 
             twin_partition: &[],
             stolen_keys: Vec::new(),
+            previous_members: plan
+                .upgrade
+                .iter()
+                .flat_map(|own| own.previous_members.clone())
+                .collect(),
             change_file: None,
             distributed_change_file: None,
             stage: Stage::Startup,
@@ -288,6 +295,9 @@ impl<'a> World<'a> {
         let is_reachable: Vec<_> = (self.keys.committee.get_ids())
             .map(|peer| peer == id || self.find_reachable_peer(index, peer).is_some())
             .collect();
+        let link_versions = Vec::from_iter(
+            self.keys.committee.get_ids().map(|peer| self.get_link_version(id, peer)),
+        );
         let machine = &mut self.machines[index];
         let Some(process) = &mut machine.process else { return };
         for (peer, measurement) in (0..).zip(&mut process.links) {
@@ -302,7 +312,7 @@ impl<'a> World<'a> {
                     is_connected: true,
                     round_trip_us: previous.midpoint(sample),
                     loss_ppm: (link.loss_fraction * 1e6) as u32,
-                    link_version: wulan_types::LATEST_LINK_VERSION,
+                    link_version: link_versions[usize::from(peer)],
                 };
             }
             measurement.is_connected &= now < *reached_at + LINK_TIMEOUT;

@@ -4,6 +4,7 @@ use std::fs::read_dir;
 use std::path::Path;
 
 use wulan_lab::simulation::{Plan, SampleOptions, run_plan, run_sweep, sample_plan};
+use wulan_types::{LATEST_RULES_VERSION, RulesVersion};
 
 #[test]
 fn quick_share_passes_and_reaches_rare_situations() {
@@ -35,23 +36,36 @@ fn plans_that_once_failed_pass() {
     );
 }
 
-fn run_plans_without_marks(name: &str) {
+/// Runs the plans of the directory `name`, under `rules_version` instead of their own if it is set.
+fn run_plans_without_marks(name: &str, rules_version: Option<RulesVersion>) {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
+    let mut failures = Vec::new();
     for path in read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-        let check = run_plan(&Plan::read_file(&path).unwrap(), false).summary.check;
-        assert!(check.passed, "{path:?}: {:?}", check.violations);
+        let mut plan = Plan::read_file(&path).unwrap();
+        plan.parameters.rules_version = rules_version.or(plan.parameters.rules_version);
+        let check = run_plan(&plan, false).summary.check;
+        failures.extend((!check.passed).then(|| format!("{path:?}: {:?}\n", check.violations)));
     }
+    assert!(failures.is_empty(), "{}", failures.concat());
 }
 
 /// These no longer reach their coverage marks, but their faults must still be survived.
 #[test]
 fn replaced_plans_still_pass() {
-    run_plans_without_marks("replaced_plans");
+    run_plans_without_marks("replaced_plans", None);
 }
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    run_plans_without_marks("seed_plans");
+    run_plans_without_marks("seed_plans", None);
+}
+
+/// A stored plan has the rules of the release in which it failed.
+#[test]
+fn stored_plans_pass_under_the_latest_rules() {
+    for name in ["plans", "seed_plans"] {
+        run_plans_without_marks(name, Some(LATEST_RULES_VERSION));
+    }
 }
 
 #[test]
