@@ -154,18 +154,6 @@ impl<'a> ReplicaPoll<'a> {
             return Err(error);
         }
         self.start_query(replica, if result.is_ok() { backoff.max(POLL_DELAY) } else { backoff });
-        if replica == self.home_replica && self.kind.find_later_credit().is_some() {
-            let replicas = &mut self.client.0.cluster.search_state.lock().searching_replicas;
-            match result {
-                Ok(_) | Err(ClientError::Refused(NO_EARLIER_CREDIT | Refusal::Busy)) => {
-                    replicas.insert(replica);
-                }
-                Err(ClientError::Refused(Refusal::NotAuthorized)) => {
-                    replicas.remove(replica);
-                }
-                _ => {}
-            }
-        }
         let has_timed_out = matches!(result, Err(ClientError::Timeout));
         let is_first_result = self.results.insert(replica, result).is_none();
         if self.has_final_reply(replica) {
@@ -216,44 +204,16 @@ impl<'a> ReplicaPoll<'a> {
         self.list_asked().filter(|&id| !self.has_final_reply(id))
     }
 
-    /// Returns whether n - f replicas have denied an earlier credit, or else n - f have given a final
-    /// reply, among them a home replica that searches. During an upgrade, it may be the only one.
-    pub(crate) fn has_denial_quorum(&self) -> bool {
-        let threshold = self.get_threshold(Threshold::Liveness);
-        let searching_replicas = self.client.0.cluster.search_state.lock().searching_replicas;
-        let awaits_home = searching_replicas.contains(self.home_replica)
-            && !self.has_final_reply(self.home_replica);
-        self.count_refusals(NO_EARLIER_CREDIT) >= threshold
-            || (self.asked_count - self.list_absent().count() >= threshold && !awaits_home)
-    }
-
-    /// Keeps one silent replica from delaying each search of a large message.
-    pub(crate) fn record_stragglers(&self) {
-        if self.started_at.elapsed() > STRAGGLER_TIMEOUT {
-            let silent = self.list_asked().filter(|id| !self.results.contains_key(id));
-            self.client
-                .0
-                .cluster
-                .search_state
-                .lock()
-                .stragglers
-                .extend(silent.map(|id| (id, Instant::now())));
-        }
-    }
-
-    /// Returns whether the home replica has searched, and another search has just timed out on `replica`.
-    fn may_skip_straggler(&self, replica: ReplicaId) -> bool {
-        let timed_out_at =
-            self.client.0.cluster.search_state.lock().stragglers.get(&replica).copied();
-        matches!(self.get_home_result(), Some(Err(ClientError::Refused(NO_EARLIER_CREDIT))))
-            && timed_out_at.is_some_and(|time| time.elapsed() < STRAGGLER_TIMEOUT)
+    /// Returns whether n - f replicas have given a final reply.
+    pub(crate) fn has_final_quorum(&self) -> bool {
+        self.asked_count - self.list_absent().count() >= self.get_threshold(Threshold::Liveness)
     }
 
     /// Returns whether a replica without a final reply may still give one soon, even a late replica.
     fn has_pending_replica(&self) -> bool {
         let elapsed = self.started_at.elapsed();
         self.list_absent().any(|id| match self.results.get(&id) {
-            None => elapsed <= STRAGGLER_TIMEOUT && !self.may_skip_straggler(id),
+            None => elapsed <= STRAGGLER_TIMEOUT,
             // A replica that lags for longer counts as down, so that a faulty one has no veto.
             Some(Err(ClientError::Refused(_))) => elapsed <= MAX_STALENESS,
             Some(_) => false,
@@ -330,12 +290,10 @@ impl<'a> ReplicaPoll<'a> {
             Refusal::TooOld => {
                 self.has_all_final_results() && self.has_final_reply(self.home_replica)
             }
-            // Release 0.5.0 denies without a search, and a correct replica may have a shorter history.
-            Refusal::NotAuthorized | NO_EARLIER_CREDIT
-                if self.kind.find_later_credit().is_some() =>
-            {
+            // A correct replica may have a shorter history.
+            NO_EARLIER_CREDIT if self.kind.find_later_credit().is_some() => {
                 self.count_refusals(NO_EARLIER_CREDIT) >= self.get_threshold(Threshold::Liveness)
-                    || (self.has_denial_quorum() && !self.has_pending_replica())
+                    || (self.has_final_quorum() && !self.has_pending_replica())
             }
             _ => !reason.is_transient(),
         }

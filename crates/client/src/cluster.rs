@@ -35,7 +35,6 @@ pub struct Cluster {
     /// By transport key.
     pub(crate) tls_configs: Arc<Mutex<HashMap<PublicKey, Arc<rustls::ClientConfig>>>>,
     pub(crate) connection_pool: Arc<ConnectionPool>,
-    pub(crate) search_state: Mutex<crate::earlier_credits::SearchState>,
     /// The highest that is known to be approved.
     pub(crate) rules_version: Arc<AtomicU16>,
     pub(crate) started_at: Instant,
@@ -68,7 +67,6 @@ impl Cluster {
             participants: Arc::new(ArcSwap::from_pointee(Participants::from_genesis(&genesis))),
             tls_configs: Arc::default(),
             connection_pool: Arc::default(),
-            search_state: Mutex::default(),
             rules_version: Arc::new(genesis.parameters.get_initial_rules_version().into()),
             started_at: Instant::now(),
             genesis,
@@ -103,7 +101,6 @@ impl Cluster {
             participants: self.participants.clone(),
             tls_configs: self.tls_configs.clone(),
             connection_pool: self.connection_pool.clone(),
-            search_state: Mutex::default(),
             started_at: self.started_at,
         })
     }

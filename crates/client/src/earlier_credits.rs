@@ -1,29 +1,14 @@
 //! The credits that a payer has made under a reference before it used the reference again.
 
-use std::collections::BTreeMap;
-
-use tokio::time::Instant;
-use wulan_types::{
-    NO_EARLIER_CREDIT, QueryAnswer, QueryKind, Receipt, Refusal, ReplicaId, ReplicaSet, Threshold,
-};
+use wulan_types::{NO_EARLIER_CREDIT, QueryAnswer, QueryKind, Receipt, Threshold};
 
 use crate::agreement::ReplicaPoll;
 use crate::{Client, ClientError};
 
-/// What earlier searches have shown. A cluster's clients share it, since a gateway uses several in turn.
-#[derive(Default)]
-pub(crate) struct SearchState {
-    /// The home replicas that have searched, or were too busy to. Those of release 0.5.0 refuse.
-    pub(crate) searching_replicas: ReplicaSet,
-    /// When a search last ended after a second without a result of each replica.
-    pub(crate) stragglers: BTreeMap<ReplicaId, Instant>,
-}
-
 impl Client {
     /// Finds the latest credit, reservation or release to this bank that precedes `later`, and has its
     /// payer's bank and its reference. The receipt has no remittance. `None` means that n - f replicas
-    /// have given a final reply without one. If some run release 0.5.0, the rest had time to supply one,
-    /// and a home replica that has searched before is among those n - f.
+    /// have given a final reply without one.
     pub async fn find_earlier_credit(
         &self,
         later: &Receipt,
@@ -43,9 +28,8 @@ impl Client {
         let receipt = loop {
             let is_refused = match poll.receive_result().await {
                 // At its timeout, a poll reports any refusal of f + 1 replicas.
-                Err(ClientError::Refused(Refusal::NotAuthorized | NO_EARLIER_CREDIT)) => {
-                    poll.record_stragglers();
-                    poll.has_denial_quorum().then_some(true).ok_or(ClientError::Timeout)?
+                Err(ClientError::Refused(NO_EARLIER_CREDIT)) => {
+                    poll.has_final_quorum().then_some(true).ok_or(ClientError::Timeout)?
                 }
                 result => result.map(|()| false)?,
             };

@@ -14,7 +14,7 @@ use crate::{
 pub const MAX_PAGE_ROWS: u32 = 1_000;
 /// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
 pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
-/// Denies [`QueryKind::create_earlier_credit`]. Release 0.5.0 answers `NotAuthorized` without a search.
+/// Denies [`QueryKind::create_earlier_credit`].
 pub const NO_EARLIER_CREDIT: crate::Refusal = crate::Refusal::UnknownAccount;
 /// The most subjects in one [`QueryKind::PaymentStatuses`].
 pub const MAX_STATUS_SUBJECTS: usize = 100;
@@ -120,8 +120,8 @@ const EARLIER_CREDIT_BANK: BankId = BankId(u16::MAX);
 
 impl QueryKind {
     /// Asks for the latest credit in a block below `position` that has the payer's bank and the
-    /// reference of the credit or reservation there. It is a form of `Credit`, which release 0.5.0
-    /// refuses as absent: at a new kind of query, that release would close the connection.
+    /// reference of the credit or reservation there. It is a form of `Credit`, which is the only one
+    /// that release 0.6.0 answers.
     pub fn create_earlier_credit(position: EntryPosition) -> Self {
         let reference =
             position.to_string().try_into().expect("it has at most 31 ASCII characters");

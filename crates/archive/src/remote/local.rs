@@ -78,17 +78,10 @@ impl LocalArchive {
     pub(super) fn open_peer_stream(&self, member: ReplicaId) -> io::Result<UnixStream> {
         let mut stream = self.get_connector().open_stream()?;
         write_message(&mut stream, &Request::RestrictToMember(member))?;
-        match read_message(&mut stream, MAX_RESPONSE_BYTES) {
-            Ok(Response::Restricted) => {}
-            Ok(_) => return Err(create_protocol_error()),
-            Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Err(error),
-            // The process runs release 0.5.0.
-            Err(_) => {
-                stream = self.get_connector().open_stream()?;
-                write_message(&mut stream, &Request::RestrictToPeer)?;
-            }
+        match read_message(&mut stream, MAX_RESPONSE_BYTES)? {
+            Response::Restricted => Ok(stream),
+            _ => Err(create_protocol_error()),
         }
-        Ok(stream)
     }
 
     /// Uses a connection of its own, which is never suspended.

@@ -17,6 +17,8 @@ pub(super) const MAX_REQUEST_BYTES: u64 = 256;
 pub(super) const MAX_RESPONSE_BYTES: u64 = 2 * MAX_READ_BYTES;
 
 #[derive(Debug, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub(super) enum Request {
     /// The first segment that ends at or above this height.
     FindSegment(Height),
@@ -30,12 +32,9 @@ pub(super) enum Request {
         file: SegmentFile,
         range: Range<u64>,
     },
-    /// Limits the connection to the reads above, at `served_bytes_per_s`. It has no response.
-    RestrictToPeer,
-    GetStatus,
+    GetStatus = 4,
     StartCheck(CheckDepth),
-    /// Like `RestrictToPeer`, which release 0.5.0 sends, with a share of the rate for this member.
-    /// The response is `Restricted`; an archive of release 0.5.0 closes the connection.
+    /// Limits the connection to the reads above, at this member's share of `served_bytes_per_s`.
     RestrictToMember(ReplicaId),
     HasCodedBatches,
 }

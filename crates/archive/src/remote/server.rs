@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use wulan_types::{Height, NO_REPLICA, ReplicaId};
+use wulan_types::{Height, ReplicaId};
 
 use super::local::with_short_path;
 use super::message::{
@@ -95,10 +95,6 @@ impl Server {
         loop {
             let is_peer = peer.is_some();
             let response = match read_message(&mut stream, MAX_REQUEST_BYTES)? {
-                Request::RestrictToPeer if !is_peer => {
-                    peer = Some(NO_REPLICA);
-                    continue;
-                }
                 Request::RestrictToMember(member) if !is_peer => {
                     peer = Some(member);
                     Response::Restricted
@@ -183,8 +179,7 @@ fn read_store(request: &Request, store: &ArchiveStore) -> io::Result<Response> {
         Request::ReadRange { heights, file, range } => {
             Ok(Response::Range(open_source(heights).read_range(*file, range.clone())?.into()))
         }
-        Request::RestrictToPeer
-        | Request::RestrictToMember(_)
+        Request::RestrictToMember(_)
         | Request::GetStatus
         | Request::HasCodedBatches
         | Request::StartCheck(_) => Err(io::ErrorKind::PermissionDenied.into()),

@@ -6,7 +6,7 @@ use std::io;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use wulan_types::{NO_REPLICA, ReplicaId};
+use wulan_types::ReplicaId;
 
 /// What a request counts at least, since an S3 service charges for each.
 const MIN_REQUEST_COST_BYTES: u64 = 16 << 10;
@@ -55,9 +55,7 @@ impl RateShares {
         let member_count = shares.len() + usize::from(!shares.contains_key(&member));
         let share = shares.entry(member).or_insert(Share { next_turn: now, request_count: 0 });
         let delay = share.next_turn.saturating_duration_since(now);
-        // A replica of release 0.5.0 names no member, so this share is that of all peers.
-        let is_full = member != NO_REPLICA && share.request_count >= MAX_REQUESTS_PER_MEMBER;
-        if is_full || delay > MAX_DELAY {
+        if share.request_count >= MAX_REQUESTS_PER_MEMBER || delay > MAX_DELAY {
             return Err(io::Error::other(
                 "the member has exceeded its share of served_bytes_per_s",
             ));
@@ -85,13 +83,6 @@ mod tests {
         drop(turns);
         let later = now + Duration::from_secs(1);
         assert_eq!(shares.reserve_turn(0, READ_BYTES, later).unwrap().delay, Duration::ZERO);
-    }
-
-    #[test]
-    fn peers_behind_a_replica_of_release_5_are_limited_only_by_the_delay() {
-        let (shares, now) = (RateShares::new(READ_BYTES), Instant::now());
-        let turns = (0..100).filter_map(|_| shares.reserve_turn(NO_REPLICA, READ_BYTES, now).ok());
-        assert_eq!(Vec::from_iter(turns).len() as u64, MAX_DELAY.as_secs() + 1);
     }
 
     #[test]

@@ -203,18 +203,15 @@ fn a_proposal_is_approved_only_after_its_creation_time() {
     run_wulan(path, &approve.replace("edited", "proposal"), 0);
 }
 
-/// Release 0.2.0 drops `created_at`, and would approve the file under a second digest. It refuses
-/// only unknown fields at the top level.
 #[test]
-fn a_proposal_file_has_a_top_level_field_that_earlier_releases_refuse() {
+fn a_proposal_file_of_an_earlier_release_gets_the_same_approval() {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
     let _testnet = Testnet::start_cluster(path);
     run_wulan(path, "admin propose issue --account 0-1 --amount 5 --output new.json", 0);
     let mut file: serde_json::Map<_, _> =
         serde_json::from_slice(&fs::read(path.join("new.json")).unwrap()).unwrap();
-    assert!(file.len() > 2, "{file:?}");
-    file.retain(|name, _| ["cluster_id", "proposal"].contains(&name.as_str()));
+    file.insert("has_created_at".into(), true.into());
     fs::write(path.join("old.json"), serde_json::to_vec(&file).unwrap()).unwrap();
     let [new_approval, old_approval] = ["new", "old"].map(|name| {
         run_wulan(

@@ -74,7 +74,6 @@ impl ArchiveLink {
             let fetch_status = || self.archive.fetch_status().unwrap_or_else(describe_failure);
             let status =
                 self.archive.is_installed().then(fetch_status).map(ArchiveStatus::limit_to_ledger);
-            // An archive of release 0.5.0 does not answer this.
             if status.as_ref().is_some_and(|own| own.is_available)
                 && let Ok(has_coded_batches) = self.archive.has_coded_batches()
             {

@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, Result};
 use axum::extract::State;
-use axum::http::{HeaderMap, StatusCode, header};
+use axum::http::{StatusCode, header};
 use axum::response::{Html, IntoResponse};
 use axum::routing::{MethodRouter, get};
 use axum::{Json, Router};
@@ -68,15 +68,6 @@ impl OperatorPort {
         status.map(Json).ok_or_else(|| self.describe_progress())
     }
 
-    /// `wulan status` of 0.5.0 is the client that sends no header but `Host`.
-    fn get_readable_status(&self, headers: &HeaderMap) -> Result<Json<NodeStatus>, Unavailable> {
-        let mut status = self.get_status()?;
-        if headers.keys().eq([header::HOST].iter()) {
-            status.remove_new_values();
-        }
-        Ok(status)
-    }
-
     fn get_readiness(&self) -> Result<&'static str, Unavailable> {
         let Json(status) = self.get_status()?;
         if status.replica.is_ready {
@@ -99,10 +90,10 @@ impl OperatorPort {
 
 /// Runs `read` beside the port's thread, since it takes locks that a stalled disk may hold.
 fn create_route<R: IntoResponse + 'static>(
-    read: fn(&OperatorPort, &HeaderMap) -> R,
+    read: fn(&OperatorPort) -> R,
 ) -> MethodRouter<Arc<OperatorPort>> {
-    get(move |State(port): State<Arc<OperatorPort>>, headers: HeaderMap| async move {
-        let task = tokio::task::spawn_blocking(move || read(&port, &headers).into_response());
+    get(move |State(port): State<Arc<OperatorPort>>| async move {
+        let task = tokio::task::spawn_blocking(move || read(&port).into_response());
         task.await.expect("a panic ends the process")
     })
 }
@@ -119,9 +110,9 @@ fn create_router() -> Router<Arc<OperatorPort>> {
         .route("/charts.js", get_script(include_str!("dashboard/charts.js")))
         .route("/elements.js", get_script(include_str!("dashboard/elements.js")))
         .route("/live", get("live\n"))
-        .route("/ready", create_route(|port, _| port.get_readiness()))
-        .route("/status", create_route(OperatorPort::get_readable_status))
-        .route("/timeline", create_route(|port, _| port.get_timeline(300)))
-        .route("/timeline/hour", create_route(|port, _| port.get_timeline(3_600)))
-        .route("/metrics", create_route(|port, _| port.get_metrics()))
+        .route("/ready", create_route(OperatorPort::get_readiness))
+        .route("/status", create_route(OperatorPort::get_status))
+        .route("/timeline", create_route(|port| port.get_timeline(300)))
+        .route("/timeline/hour", create_route(|port| port.get_timeline(3_600)))
+        .route("/metrics", create_route(OperatorPort::get_metrics))
 }

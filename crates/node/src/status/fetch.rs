@@ -22,7 +22,7 @@ pub async fn fetch_status(address: SocketAddr) -> Result<NodeStatus> {
         tokio::spawn(connection);
         let request = hyper::Request::get("/status")
             .header("host", address.to_string())
-            // Without a second header, the replica takes this for the command of 0.5.0.
+            // Without a second header, a replica of 0.6.0 omits some values.
             .header("accept", "application/json");
         let response = sender.send_request(request.body(Empty::<Bytes>::new())?).await?;
         let code = response.status();

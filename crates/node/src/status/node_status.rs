@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use wulan_archive::ArchiveStatus;
 use wulan_network::{EgressStatistics, LinkStatistics};
-use wulan_replica::{MemberHealth, ReplicaStatus};
+use wulan_replica::ReplicaStatus;
 use wulan_storage::HistoryHealth;
 use wulan_types::{Digest, Micros, Policy};
 
@@ -56,20 +56,6 @@ pub struct NodeStatus {
     pub seconds_until_full: Option<u64>,
     #[serde(flatten)]
     pub history: HistoryHealth,
-}
-
-impl NodeStatus {
-    /// Removes the enum values on which `wulan status` of 0.5.0 fails. It still prints them, from
-    /// `member_notes` and `summary`.
-    pub fn remove_new_values(&mut self) {
-        self.warnings.remove(&Warning::PlaintextOrdered);
-        self.warnings.remove(&Warning::RegulatorOmitted);
-        for health in &mut self.replica.member_health {
-            if *health == MemberHealth::LinkBroken {
-                *health = MemberHealth::Silent;
-            }
-        }
-    }
 }
 
 /// What the node adds to the replica's view of one member.

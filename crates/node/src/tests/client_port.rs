@@ -527,22 +527,13 @@ async fn only_a_member_reaches_the_archive_and_only_for_reads() {
         socket.read_exact(&mut received).await.unwrap();
         assert_eq!(received, expected);
     };
-    for is_release_5 in [false, true] {
-        let lookup = find_segment("signing", 2);
-        let mut socket = accept_socket().await;
-        expect_frame(&mut socket, encode(&(3u32, 6u8, 1u16))).await;
-        if is_release_5 {
-            // That release cannot parse `RestrictToMember`, and knows only `RestrictToPeer`.
-            drop(socket);
-            socket = accept_socket().await;
-            expect_frame(&mut socket, encode(&(1u32, 3u8))).await;
-        } else {
-            socket.write_all(&encode(&(1u32, 6u8))).await.unwrap();
-        }
-        expect_frame(&mut socket, encode(&(9u32, 0u8, 2u64))).await;
-        socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
-        assert_eq!(lookup.await.unwrap().unwrap(), None);
-    }
+    let lookup = find_segment("signing", 2);
+    let mut socket = accept_socket().await;
+    expect_frame(&mut socket, encode(&(3u32, 6u8, 1u16))).await;
+    socket.write_all(&encode(&(1u32, 6u8))).await.unwrap();
+    expect_frame(&mut socket, encode(&(9u32, 0u8, 2u64))).await;
+    socket.write_all(&encode(&(2u32, 0u8, 0u8))).await.unwrap();
+    assert_eq!(lookup.await.unwrap().unwrap(), None);
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -16,13 +16,16 @@ use crate::output::format_time;
 pub(crate) struct ProposalFile {
     pub(crate) cluster_id: Digest,
     pub(crate) proposal: ConsortiumProposal,
-    /// Makes release 0.2.0 refuse the file. It would drop `created_at`, and so have the proposal
-    /// applied once more under another digest.
-    #[serde(default)]
-    pub(crate) has_created_at: bool,
+    /// The files of releases 0.3.0 to 0.6.0 have it.
+    #[serde(default, skip_serializing, rename = "has_created_at")]
+    _has_created_at: bool,
 }
 
 impl ProposalFile {
+    pub(crate) fn new(cluster_id: Digest, proposal: ConsortiumProposal) -> Self {
+        Self { cluster_id, proposal, _has_created_at: false }
+    }
+
     pub(crate) fn read_file(path: &Path, genesis: &Genesis) -> Result<Self> {
         let file: Self = read_json_file(path, "a proposal")?;
         let expected = genesis.compute_cluster_id();

@@ -163,7 +163,7 @@ pub fn run_propose(command: ProposeCommand, printer: Printer) -> Result<Exit> {
         nonce: rand::random::<u32>().into(),
         expires_at: get_unix_time() + Micros::from(arguments.valid_hours) * HOUR,
     };
-    let file = ProposalFile { cluster_id: *cluster.get_id(), proposal, has_created_at: true };
+    let file = ProposalFile::new(*cluster.get_id(), proposal);
     write_json_file(&arguments.output, &file)?;
     let text = format!(
         "{}\nWrote {}. It needs `wulan admin approve` from {} banks.",
