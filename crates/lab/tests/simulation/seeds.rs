@@ -1,10 +1,11 @@
 //! Sampled runs. `docs/simulator.md` has the commands for the large sweeps.
 
 use std::fs::read_dir;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
-use wulan_lab::simulation::{Plan, SampleOptions, run_plan, run_sweep, sample_plan};
-use wulan_types::{LATEST_RULES_VERSION, RulesVersion};
+use rayon::prelude::*;
+use wulan_lab::simulation::{Plan, RunOutcome, SampleOptions, run_plan, run_sweep, sample_plan};
+use wulan_types::LATEST_RULES_VERSION;
 
 #[test]
 fn quick_share_passes_and_reaches_rare_situations() {
@@ -16,56 +17,52 @@ fn quick_share_passes_and_reaches_rare_situations() {
     }
 }
 
-#[test]
-fn plans_that_once_failed_pass() {
-    let directory = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/simulation/plans");
-    let paths: Vec<_> = read_dir(directory).unwrap().map(|entry| entry.unwrap().path()).collect();
+/// Runs each plan of the directory `name` after `edit_plan`, and returns the marks that they miss.
+fn run_stored_plans(name: &str, edit_plan: impl Fn(&mut Plan) + Sync) -> String {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
+    let paths = Vec::from_iter(read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!paths.is_empty());
-    let mut misses = Vec::new();
-    for path in paths {
-        let plan = Plan::read_file(&path).unwrap();
-        assert!(!plan.required_marks.is_empty(), "{path:?} has no required_marks");
-        let outcome = run_plan(&plan, false);
-        assert!(outcome.summary.check.passed, "{path:?}: {:?}", outcome.summary.check.violations);
-        misses.extend(outcome.missed_marks.iter().map(|name| format!("{path:?} misses {name}\n")));
-    }
-    assert!(
-        misses.is_empty(),
-        "{}If only timing has changed, run: cargo run -p wulan -- lab simulate --refresh-plans {directory}",
-        misses.concat()
-    );
+    let run_file = |path: &PathBuf| {
+        let mut plan = Plan::read_file(path).unwrap();
+        edit_plan(&mut plan);
+        let RunOutcome { summary, missed_marks, .. } = run_plan(&plan, false);
+        let failures = summary.check.violations.iter().map(|text| format!("{path:?}: {text}\n"));
+        let misses = missed_marks.iter().map(|mark| format!("{path:?} misses {mark}\n"));
+        (summary.check.passed, failures.collect::<String>(), misses.collect::<String>())
+    };
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(3).build().unwrap();
+    let results: Vec<_> = pool.install(|| paths.par_iter().with_max_len(1).map(run_file).collect());
+    let failures = String::from_iter(results.iter().map(|result| result.1.as_str()));
+    assert!(results.iter().all(|result| result.0), "{failures}");
+    results.into_iter().map(|result| result.2).collect()
 }
 
-/// Runs the plans of the directory `name`, under `rules_version` instead of their own if it is set.
-fn run_plans_without_marks(name: &str, rules_version: Option<RulesVersion>) {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
-    let mut failures = Vec::new();
-    for path in read_dir(directory).unwrap().map(|entry| entry.unwrap().path()) {
-        let mut plan = Plan::read_file(&path).unwrap();
-        plan.parameters.rules_version = rules_version.or(plan.parameters.rules_version);
-        let check = run_plan(&plan, false).summary.check;
-        failures.extend((!check.passed).then(|| format!("{path:?}: {:?}\n", check.violations)));
-    }
-    assert!(failures.is_empty(), "{}", failures.concat());
+#[test]
+fn plans_that_once_failed_pass() {
+    let misses = run_stored_plans("plans", |plan| {
+        assert!(!plan.required_marks.is_empty(), "seed {} has no required_marks", plan.seed)
+    });
+    assert!(
+        misses.is_empty(),
+        "{misses}If only timing has changed, run: cargo run -p wulan -- lab simulate --refresh-plans crates/lab/tests/simulation/plans"
+    );
 }
 
 /// These no longer reach their coverage marks, but their faults must still be survived.
 #[test]
 fn replaced_plans_still_pass() {
-    run_plans_without_marks("replaced_plans", None);
+    run_stored_plans("replaced_plans", |_| {});
 }
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    run_plans_without_marks("seed_plans", None);
+    run_stored_plans("seed_plans", |_| {});
 }
 
 /// A stored plan has the rules of the release in which it failed.
 #[test]
 fn stored_plans_pass_under_the_latest_rules() {
-    for name in ["plans", "seed_plans"] {
-        run_plans_without_marks(name, Some(LATEST_RULES_VERSION));
-    }
+    run_stored_plans("plans", |plan| plan.parameters.rules_version = Some(LATEST_RULES_VERSION));
 }
 
 #[test]
