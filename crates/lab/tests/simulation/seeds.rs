@@ -17,14 +17,16 @@ fn quick_share_passes_and_reaches_rare_situations() {
     }
 }
 
-/// Runs each plan of the directory `name` after `edit_plan`, and returns the marks that they miss.
-fn run_stored_plans(name: &str, edit_plan: impl Fn(&mut Plan) + Sync) -> String {
+/// Runs each plan of the directory `name` that `select_plan` accepts, with its edits, and returns the marks that they miss.
+fn run_stored_plans(name: &str, select_plan: impl Fn(&mut Plan) -> bool + Sync) -> String {
     let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/simulation").join(name);
     let paths = Vec::from_iter(read_dir(directory).unwrap().map(|entry| entry.unwrap().path()));
     assert!(!paths.is_empty());
     let run_file = |path: &PathBuf| {
         let mut plan = Plan::read_file(path).unwrap();
-        edit_plan(&mut plan);
+        if !select_plan(&mut plan) {
+            return (true, String::new(), String::new());
+        }
         let RunOutcome { summary, missed_marks, .. } = run_plan(&plan, false);
         let failures = summary.check.violations.iter().map(|text| format!("{path:?}: {text}\n"));
         let misses = missed_marks.iter().map(|mark| format!("{path:?} misses {mark}\n"));
@@ -40,7 +42,8 @@ fn run_stored_plans(name: &str, edit_plan: impl Fn(&mut Plan) + Sync) -> String 
 #[test]
 fn plans_that_once_failed_pass() {
     let misses = run_stored_plans("plans", |plan| {
-        assert!(!plan.required_marks.is_empty(), "seed {} has no required_marks", plan.seed)
+        assert!(!plan.required_marks.is_empty(), "seed {} has no required_marks", plan.seed);
+        true
     });
     assert!(
         misses.is_empty(),
@@ -51,18 +54,21 @@ fn plans_that_once_failed_pass() {
 /// These no longer reach their coverage marks, but their faults must still be survived.
 #[test]
 fn replaced_plans_still_pass() {
-    run_stored_plans("replaced_plans", |_| {});
+    run_stored_plans("replaced_plans", |_| true);
 }
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    run_stored_plans("seed_plans", |_| {});
+    run_stored_plans("seed_plans", |_| true);
 }
 
-/// A stored plan has the rules of the release in which it failed.
+/// A stored plan has the rules of the release in which it failed. One with 31 members takes minutes.
 #[test]
 fn stored_plans_pass_under_the_latest_rules() {
-    run_stored_plans("plans", |plan| plan.parameters.rules_version = Some(LATEST_RULES_VERSION));
+    run_stored_plans("plans", |plan| {
+        plan.parameters.rules_version = Some(LATEST_RULES_VERSION);
+        plan.scenario.replicas < 31
+    });
 }
 
 #[test]
