@@ -2,7 +2,7 @@
 
 use wulan_consensus::Message as ConsensusMessage;
 use wulan_mempool::{LaneStatus, Message};
-use wulan_replica::{Action, Core, PeerMessage, Replica};
+use wulan_replica::{Action, Core, Orderer, PeerMessage};
 use wulan_types::{BatchId, Epoch, Micros, Recipients, ReplicaId};
 
 use super::attacker::Attacker;
@@ -110,8 +110,8 @@ impl LeaderTracker {
         }
     }
 
-    pub fn get_leader(&mut self, now: Micros, replica: &Replica) -> ReplicaId {
-        *self.leader.get_or_insert_with(|| replica.get_status(now).leader)
+    pub fn get_leader(&mut self, now: Micros, orderer: &Orderer) -> ReplicaId {
+        *self.leader.get_or_insert_with(|| orderer.get_status(now).leader)
     }
 }
 
