@@ -641,3 +641,19 @@ fn refusals_for_the_served_rate_do_not_restart_a_snapshot_fetch() {
     });
     assert_eq!(fetched_heights.len(), 1, "{fetched_heights:?}");
 }
+
+/// Each signature reaches member 0 five snapshot intervals late, as if its peers' jobs took that long.
+#[test]
+fn member_commits_snapshots_although_its_peers_sign_later_than_the_interval() {
+    let mut plan = create_plan(4, Policy::Fixed(ProtocolKind::Pbft), 6 * SECOND);
+    plan.parameters.snapshot_interval_us = SECOND / 10;
+    let mut heights = BTreeSet::new();
+    run_scripted(&plan, |transit| match &transit.message {
+        PeerMessage::SnapshotSignature(_) if transit.to == 0 => transit.delay = Some(SECOND / 2),
+        PeerMessage::Progress(progress) if transit.from == 0 && transit.time < 5 * SECOND => {
+            heights.insert(progress.snapshot_height);
+        }
+        _ => {}
+    });
+    assert!(heights.len() > 5, "member 0 has committed only {heights:?}");
+}

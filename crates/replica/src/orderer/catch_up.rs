@@ -38,8 +38,8 @@ impl Orderer {
             Some(height) => self.snapshots.abandon_snapshot(height),
             None => self.snapshots.write_snapshot(context),
         }
-        if let Some(height) = self.snapshots.find_overdue_height(context.now) {
-            self.snapshot_fetch.request_certificate(context, height..=height);
+        if let Some(heights) = self.snapshots.find_overdue_heights(context.now) {
+            self.snapshot_fetch.request_certificate(context, heights);
         }
         match self.snapshot_fetch.find_download_start(context, &self.downloader, first_height) {
             Some(height) if height == first_height => {

@@ -110,7 +110,17 @@ impl TableSnapshot {
 
     /// Writes the new pages to the page store. Returns all that the snapshot lists.
     pub fn store_pages(&self, store: &dyn RecordStore) -> io::Result<Range<u64>> {
-        let list = self.create_list(|id, page| store.write_page(id, page))?;
+        let start = self.stored.listed.get_numbers().end;
+        let count = (self.synthetic_pages.count + self.log.full_pages.len()) as u64;
+        // A snapshot that was captured during the previous one's job still has that one's pages.
+        let missing = match count {
+            0 => Vec::new(),
+            _ => store.list_missing_pages(self.log.id.get_number(), start..start + count)?,
+        };
+        let list = self.create_list(|id, page| match missing.binary_search(&id.number) {
+            Ok(_) => store.write_page(id, page),
+            Err(_) => Ok(()),
+        })?;
         Ok(self.list.get_or_init(|| list).get_numbers())
     }
 
