@@ -45,7 +45,7 @@ pub use operations::{MAX_ENROLLED_KEYS, MAX_OPENED_ACCOUNTS};
 pub use participants::MAX_LINKED_NODES;
 pub use references::{
     BankPolicy, EarlierRecords, KeyUsage, LifetimePolicy, MissingPage, PrefetchedBatch,
-    RECORD_PAGE_BYTES, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, RecordStatus,
+    RECORD_PAGE_BYTES, REFERENCE_PAGE_BYTES, REFERENCE_PAGE_LENGTH, ReadEstimate, RecordStatus,
     ReferenceEviction, ReferenceExtents, ReferenceItem, ReferencePrefetch, ReferenceReads,
     ReferenceRecord, StatusLookup, StoredReferences, Verdict, encode_reference_pages,
     find_index_length, list_stored_pages,

@@ -125,23 +125,36 @@ impl<'a> Claim<'a> {
         }
     }
 
-    pub fn compute_digests(&self, bank: BankId) -> ClaimDigests {
-        let (key, rule, content) = match *self {
-            Self::Payment(payment) => return ClaimDigests { bank, ..hash_payments(&[payment])[0] },
+    pub fn compute_key(&self) -> ReferenceKey {
+        match *self {
+            Self::Payment(payment) => compute_key(REFERENCE_DOMAIN, &payment.transfer.reference),
             Self::Recall(kind, payment) => {
-                let key = compute_key("recall", &(kind, &payment.transfer.reference));
-                return ClaimDigests { bank, key, ..hash_payments(&[payment])[0] };
+                compute_key("recall", &(kind, &payment.transfer.reference))
             }
-            Self::List(ListDeclaration { list_id, date, rows }) => {
-                (compute_key("list", &(list_id, date)), rows.rule, get_fingerprint(&rows.digest))
-            }
+            Self::List(list) => compute_key("list", &(&list.list_id, list.date)),
             Self::Import(VerdictImport { reference, .. }) | Self::Reference(reference) => {
+                compute_key(REFERENCE_DOMAIN, reference)
+            }
+        }
+    }
+
+    pub fn compute_digests(&self, bank: BankId) -> ClaimDigests {
+        let (rule, content) = match *self {
+            Self::Payment(payment) => return ClaimDigests { bank, ..hash_payments(&[payment])[0] },
+            Self::Recall(_, payment) => {
+                return ClaimDigests {
+                    bank,
+                    key: self.compute_key(),
+                    ..hash_payments(&[payment])[0]
+                };
+            }
+            Self::List(list) => (list.rows.rule, get_fingerprint(&list.rows.digest)),
+            Self::Import(_) | Self::Reference(_) => {
                 let number = self.get_account().map_or(0, |account| account.number);
-                let content = ReferenceRecord::encode_account_number(number);
-                (compute_key(REFERENCE_DOMAIN, reference), ContentRule::REFERENCE_ONLY, content)
+                (ContentRule::REFERENCE_ONLY, ReferenceRecord::encode_account_number(number))
             }
         };
-        ClaimDigests { bank, key, rule, content, may_be_stored: [true; 2] }
+        ClaimDigests { bank, key: self.compute_key(), rule, content, may_be_stored: [true; 2] }
     }
 
     /// Returns whether `record` is of this content, under its own rule. `None` if that is unknown.

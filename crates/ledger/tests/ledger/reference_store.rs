@@ -415,3 +415,22 @@ fn a_restore_names_the_pages_that_the_disk_lacks() {
     let listed = disk.chunks.iter().flat_map(|chunk| wulan_ledger::list_stored_pages(&chunk.bytes));
     assert!(listed.eq(expected));
 }
+
+#[test]
+fn the_estimate_tells_repeats_from_false_positives() {
+    // A filter of one page then has 3 bits for each record.
+    let files = MemoryFiles { max_memory_bytes: Some(8 << 10), ..MemoryFiles::default() };
+    let (mut fixture, mut disk) =
+        (Fixture::new(), Disk { store: MemoryRecordStore::new(files), ..Disk::default() });
+    fixture.commit_requests(&create_payments(&fixture, (0..PAGE_LENGTH).map(|own| (own, 1))));
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.commit_requests(&[]);
+    let [repeats, new] = [0..4_000, PAGE_LENGTH..PAGE_LENGTH + 4_000].map(|numbers| {
+        let requests = create_batch(&fixture, numbers.map(|number| (number, 1)));
+        let estimates = requests.iter().map(|own| fixture.ledger.estimate_read(BankId(0), own));
+        let sum: wulan_ledger::ReadEstimate = estimates.sum();
+        (sum.read_count, sum.false_positive_count)
+    });
+    assert!(repeats.0 == 4_000 && repeats.1 < 1_400, "{repeats:?}");
+    assert!((700..1_400).contains(&new.0) && new.0.abs_diff(new.1) < 300, "{new:?}");
+}

@@ -90,6 +90,14 @@ impl Context {
         self.submissions.push(submission);
     }
 
+    /// Reverses [`Self::submit_request`] for all submissions of this poll.
+    pub fn withdraw_submissions(&mut self) -> Vec<Submission> {
+        let byte_count: usize =
+            self.submissions.iter().map(|own| count_request_bytes(&own.request)).sum();
+        self.submitted_bytes -= byte_count as u64;
+        std::mem::take(&mut self.submissions)
+    }
+
     pub fn send_reply(&mut self, connection: ConnectionId, message: ServerMessage) {
         self.actions.push(Action::Reply { connection, message });
     }

@@ -9,6 +9,7 @@ mod messages;
 mod pipeline;
 mod prefetcher;
 mod queue;
+mod read_budgets;
 mod summary;
 mod terminals;
 mod uncertified;
@@ -27,6 +28,7 @@ pub(crate) use self::messages::{
 pub use self::messages::{ExecutorInput, ExecutorOutput};
 use self::prefetcher::Prefetcher;
 pub use self::queue::ExecutorQueue;
+use self::read_budgets::{Pacing, ReadBudgets};
 use self::summary::Summarizer;
 pub(crate) use self::summary::{LedgerSummary, NewKeys};
 use self::terminals::DeferredLookup;
@@ -48,6 +50,7 @@ pub struct Executor {
     cuts: BTreeMap<(Epoch, Slot), (Arc<OrderedCut>, bool)>,
     uncertified_blocks: UncertifiedBlocks,
     prefetcher: Prefetcher,
+    read_budgets: ReadBudgets,
     summarizer: Summarizer,
     payloads: PayloadCollector,
     terminal_service: TerminalService,
@@ -74,6 +77,7 @@ impl Executor {
             cuts: BTreeMap::new(),
             uncertified_blocks: UncertifiedBlocks::default(),
             prefetcher: Prefetcher::default(),
+            read_budgets: ReadBudgets::default(),
             summarizer: Summarizer::default(),
             payloads: PayloadCollector::default(),
             terminal_service: TerminalService::default(),
@@ -188,7 +192,33 @@ impl Executor {
         }
     }
 
+    /// Holds back the submissions that exceed their bank's read budget, and adds those that are due.
+    fn pace_submissions(&mut self) {
+        let Self { context, blocks, read_budgets, .. } = self;
+        for submission in context.withdraw_submissions() {
+            let (bank, payments) = (submission.bank, submission.request.list_payments());
+            let estimate = payments.iter().map(|own| blocks.ledger.estimate_read(bank, own)).sum();
+            match read_budgets.pace_submission(context.now, submission, estimate) {
+                Pacing::Submit(submission) => context.submit_request(submission),
+                // The earlier copy of a repeated request may still execute.
+                Pacing::Wait | Pacing::Refuse(Submission { repeating_connection: Some(_), .. }) => {
+                }
+                Pacing::Refuse(Submission { request, .. }) => {
+                    for payment in request.list_payments() {
+                        self.terminal_service.refuse_pending(
+                            context,
+                            payment.digest,
+                            wulan_types::Refusal::Busy,
+                        );
+                    }
+                }
+            }
+        }
+        read_budgets.take_due_submissions(context.now).for_each(|own| context.submit_request(own));
+    }
+
     fn take_actions(&mut self) -> Vec<Action> {
+        self.pace_submissions();
         if !self.context.submissions.is_empty() {
             let submissions = std::mem::take(&mut self.context.submissions);
             self.context.send_output(Output::Submissions(submissions));
@@ -243,7 +273,10 @@ impl ExecutorCore for Executor {
         let maintenance_at =
             if self.has_backlog { 0 } else { self.polled_at + MAINTENANCE_INTERVAL };
         let query_at = self.terminal_service.get_query_deadline().unwrap_or(Micros::MAX);
-        maintenance_at.min(query_at).max(self.context.now + 1)
+        maintenance_at
+            .min(query_at)
+            .min(self.read_budgets.get_deadline().unwrap_or(Micros::MAX))
+            .max(self.context.now + 1)
     }
 
     fn get_executed_request_count(&self) -> u64 {
