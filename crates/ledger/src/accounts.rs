@@ -33,7 +33,8 @@ pub(crate) struct Accounts {
     genesis_count: usize,
     /// Each balance minus its genesis balance, wrapping. An untouched account takes no memory.
     pub balance_offsets: PagedArray<u64>,
-    pub opened: Registry<AccountKey, ()>,
+    /// It can be so large that the growth of a 16th would stall a block.
+    pub opened: Registry<AccountKey, (), 512>,
     pub frozen: Registry<AccountKey, bool>,
 }
 

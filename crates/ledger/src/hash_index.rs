@@ -4,8 +4,6 @@
 
 use prefetch_index::prefetch_index;
 
-/// A shard grows by itself, so one insertion rehashes at most this fraction of the index.
-const SHARD_COUNT: usize = 16;
 const MIN_SLOT_COUNT: usize = 8;
 
 /// With the hash's bits, growth does not read the rows.
@@ -73,16 +71,22 @@ impl Shard {
 }
 
 /// Maps keyed hashes to row numbers. The caller holds the rows and compares the keys.
-#[derive(Default)]
-pub(crate) struct HashIndex {
+/// A shard grows by itself, so one insertion rehashes only that fraction of the index.
+pub(crate) struct HashIndex<const SHARD_COUNT: usize = 16> {
     shards: Box<[Shard; SHARD_COUNT]>,
 }
 
-fn split_hash(hash: u64) -> (usize, u32) {
-    (hash as usize % SHARD_COUNT, ((hash >> u32::BITS) as u32).max(1))
+impl<const SHARD_COUNT: usize> Default for HashIndex<SHARD_COUNT> {
+    fn default() -> Self {
+        Self { shards: Box::new(std::array::from_fn(|_| Shard::default())) }
+    }
 }
 
-impl HashIndex {
+impl<const SHARD_COUNT: usize> HashIndex<SHARD_COUNT> {
+    fn split_hash(hash: u64) -> (usize, u32) {
+        (hash as usize % SHARD_COUNT, ((hash >> u32::BITS) as u32).max(1))
+    }
+
     /// Creates an index that `row_count` rows fill by half.
     pub fn with_capacity(row_count: usize) -> Self {
         let mut index = Self::default();
@@ -99,14 +103,14 @@ impl HashIndex {
     /// Iterates over the rows that may have `hash`, in an order that differs between replicas.
     #[inline]
     pub fn iterate_rows(&self, hash: u64) -> impl Iterator<Item = u32> {
-        let (shard, bits) = split_hash(hash);
+        let (shard, bits) = Self::split_hash(hash);
         let slots = self.shards[shard].probe_slots(bits);
         slots.filter_map(move |(_, slot)| (slot.bits == bits).then_some(slot.row))
     }
 
     #[inline]
     pub fn prefetch_hash(&self, hash: u64) {
-        let (shard, bits) = split_hash(hash);
+        let (shard, bits) = Self::split_hash(hash);
         let shard = &self.shards[shard];
         // Most probes end within four slots.
         for offset in [0, 3] {
@@ -115,17 +119,20 @@ impl HashIndex {
     }
 
     pub fn insert_row(&mut self, hash: u64, row: u32) {
-        let (shard, bits) = split_hash(hash);
+        let (shard, bits) = Self::split_hash(hash);
+        // Shards fill equally fast. With unequal sizes, they grow at different times.
+        let min_slot_count =
+            MIN_SLOT_COUNT.max(SHARD_COUNT / 2) * (SHARD_COUNT + shard) / SHARD_COUNT;
         let shard = &mut self.shards[shard];
         shard.row_count += 1;
         if 4 * shard.row_count > 3 * shard.slots.len() {
-            shard.resize_slots(MIN_SLOT_COUNT.max(2 * shard.slots.len()));
+            shard.resize_slots(min_slot_count.max(2 * shard.slots.len()));
         }
         shard.store_slot(Slot { bits, row });
     }
 
     pub fn remove_row(&mut self, hash: u64, row: u32) {
-        let (shard, bits) = split_hash(hash);
+        let (shard, bits) = Self::split_hash(hash);
         let shard = &mut self.shards[shard];
         let found = shard.probe_slots(bits).find(|&(_, slot)| slot == Slot { bits, row });
         if let Some((index, _)) = found {
@@ -154,7 +161,7 @@ mod tests {
             capacity in 0..100usize,
             pairs in prop::collection::vec((0..8u64, 0..6u32), 0..150),
         ) {
-            let (mut index, mut expected) = (HashIndex::with_capacity(capacity), BTreeSet::new());
+            let (mut index, mut expected) = (<HashIndex>::with_capacity(capacity), BTreeSet::new());
             for (key, row) in pairs {
                 if expected.remove(&(key, row)) {
                     index.remove_row(key << 61, row);

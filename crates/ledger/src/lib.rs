@@ -4,6 +4,7 @@
 //! copy-on-write array in insertion order, which snapshots share, and a local hash index, which
 //! they omit. So the random hash keys never reach an output.
 
+mod account_pages;
 mod accounts;
 mod agents;
 mod append;
@@ -33,6 +34,7 @@ mod snapshot_chunk;
 mod state;
 mod used_approvals;
 
+pub use account_pages::ACCOUNT_PAGE_LENGTH;
 pub use checkpoint::{BalanceCheckpoint, CheckpointKey};
 pub use committed::CommittedView;
 pub use generation_budget::MAX_GENERATED_ENTRIES;

@@ -18,7 +18,15 @@ impl<K: Copy + Default, V: Copy + Default> Rows<K, V> {
     }
 
     pub fn iterate_rows(&self) -> impl Iterator<Item = (K, V)> {
-        (0..self.row_count as usize).map(|row| self.array.get_element(row))
+        self.iterate_rows_from(0)
+    }
+
+    pub fn iterate_rows_from(&self, first_row: u32) -> impl Iterator<Item = (K, V)> {
+        (first_row..self.row_count).map(|row| self.array.get_element(row as usize))
+    }
+
+    pub fn get_row_count(&self) -> u32 {
+        self.row_count
     }
 }
 
@@ -31,13 +39,15 @@ pub(crate) struct Change<V> {
 
 /// A key keeps its row number for good. Only a rollback removes keys.
 #[derive(Default)]
-pub(crate) struct Registry<K, V> {
+pub(crate) struct Registry<K, V, const SHARD_COUNT: usize = 16> {
     rows: Rows<K, V>,
-    index: HashIndex,
+    index: HashIndex<SHARD_COUNT>,
     hasher: ahash::RandomState,
 }
 
-impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
+impl<K: Copy + Default + Eq + Hash, V: Copy + Default, const SHARD_COUNT: usize>
+    Registry<K, V, SHARD_COUNT>
+{
     /// Returns the row number and the value of `key`.
     #[inline]
     pub fn find_row(&self, key: &K) -> Option<(u32, V)> {
@@ -74,6 +84,18 @@ impl<K: Copy + Default + Eq + Hash, V: Copy + Default> Registry<K, V> {
         };
         self.rows.array.set_element(change.row as usize, (key, value));
         change
+    }
+
+    /// Adds the new `keys` with the default value. Their cache misses overlap.
+    pub fn append_rows(&mut self, keys: &[K]) {
+        for group in keys.chunks(32) {
+            group.iter().for_each(|key| self.index.prefetch_hash(self.hasher.hash_one(key)));
+            for &key in group {
+                self.index.insert_row(self.hasher.hash_one(key), self.rows.row_count);
+                self.rows.array.set_element(self.rows.row_count as usize, (key, V::default()));
+                self.rows.row_count += 1;
+            }
+        }
     }
 
     /// Reverts the latest change that is not yet reverted.

@@ -1,4 +1,4 @@
-//! Snapshots. The first chunks are pages of references or their lists, pages of the duplicate table and of balances, most
+//! Snapshots. The first chunks are pages of references or their lists, pages of the duplicate table, of balances and of accounts, most
 //! of which the previous snapshot has too. Each later chunk is a sequence of whole [`Item`]s,
 //! and the last item is `End`.
 
@@ -14,6 +14,7 @@ use wulan_types::{
 };
 
 use crate::Ledger;
+use crate::account_pages::{ACCOUNT_PAGE_LENGTH, ACCOUNT_PAGE_TAG, AccountPages};
 use crate::accounts::AccountKey;
 use crate::balance_layers::{
     BALANCE_PAGE_TAG, BalanceLayers, LayerCounts, iterate_changes, restore_offset,
@@ -117,6 +118,7 @@ pub struct LedgerSnapshot {
     enrolment_times: Rows<PublicKey, Micros>,
     approvers: Rows<BankId, PublicKey>,
     opened: Rows<AccountKey, ()>,
+    account_pages: AccountPages,
     frozen: Rows<AccountKey, bool>,
     applied_proposals: Rows<Digest, ()>,
     setting_times: Rows<Digest, WriteTime>,
@@ -132,7 +134,14 @@ impl LedgerSnapshot {
     pub fn encode_chunks(&self) -> impl Iterator<Item = SnapshotChunk<'_>> {
         self.pages
             .encode_chunks()
+            .chain(self.account_pages.encode_chunks(&self.opened, self.count_account_pages()))
             .chain(encode_snapshot_items(self.iterate_items()).map(SnapshotChunk::from))
+    }
+
+    /// They begin together with the page store.
+    fn count_account_pages(&self) -> u32 {
+        let page_count = self.opened.get_row_count() / ACCOUNT_PAGE_LENGTH;
+        self.totals.reference_policy.keeps_records_since.map_or(0, |_| page_count)
     }
 
     /// Writes the new full pages of references that the chunks only list. The snapshot has `height`.
@@ -196,12 +205,14 @@ impl LedgerSnapshot {
             Permissions::UNRESTRICTED => Item::Key(key, authority),
             permissions => Item::RestrictedKey(key, authority, permissions),
         });
+        let opened =
+            self.opened.iterate_rows_from(self.count_account_pages() * ACCOUNT_PAGE_LENGTH);
         let participants = &self.totals.participants;
         (BankId::enumerate_rows(&participants.banks)
             .map(|(bank, record)| Item::Bank(bank, record.clone())))
         .chain(participants.nodes.iter().map(|(&node, record)| Item::Node(node, record.clone())))
         .chain(keys)
-        .chain(self.opened.iterate_rows().map(|(key, ())| Item::OpenedAccount(key)))
+        .chain(opened.map(|(key, ())| Item::OpenedAccount(key)))
         .chain(self.frozen.iterate_rows().map(|(key, is_frozen)| Item::Frozen(key, is_frozen)))
         .chain(self.applied_proposals.iterate_rows().map(|row| Item::AppliedProposal(row.0)))
         .chain(self.closed_days.iterate_rows().map(|(day, height)| Item::ClosedDay(day, height)))
@@ -240,6 +251,7 @@ impl Ledger {
             enrolment_times: state.enrolment_times.share_rows(),
             approvers: state.approvers.share_rows(),
             opened: state.accounts.opened.share_rows(),
+            account_pages: self.account_pages.clone(),
             frozen: state.accounts.frozen.share_rows(),
             applied_proposals: state.applied_proposals.share_rows(),
             setting_times: state.setting_times.share_rows(),
@@ -329,6 +341,10 @@ impl Ledger {
             }
             if chunk.bytes.starts_with(&[EXECUTION_PAGE_TAG]) {
                 restore_page(&mut ledger.duplicates, &ledger.page_cache, &chunk)?;
+                continue;
+            }
+            if chunk.bytes.starts_with(&[ACCOUNT_PAGE_TAG]) {
+                ledger.account_pages.restore_page(&mut ledger.state.accounts, &chunk)?;
                 continue;
             }
             if chunk.bytes.starts_with(&[BALANCE_PAGE_TAG]) {

@@ -157,3 +157,33 @@ fn snapshot_adds_only_the_changed_balances_also_after_a_restore() {
     assert_eq!(large_rounds, [0, 64], "{new_sizes:?}");
     assert!(earlier_chunks.len() < 10);
 }
+
+#[test]
+fn an_enrolment_rewrites_no_page_of_opened_accounts() {
+    let (mut fixture, account_count) = (Fixture::new(), 2 * wulan_ledger::ACCOUNT_PAGE_LENGTH + 5);
+    let accounts = (0..account_count).map(|number| create_account(0, 1_000_000 + number));
+    let requests = Vec::from_iter((fixture.time..).zip(accounts.clone()).map(|(time, account)| {
+        let opening = Operation::Bank(BankAction::OpenAccount { account }.into());
+        fixture.sign_request(("admin", 0, 0), time, opening)
+    }));
+    fixture.commit_requests(&requests);
+    // The duplicate table forgets the requests.
+    fixture.time += DAY;
+    let numbers = [1_000_000, 1_100_000, 1_000_000 + account_count - 1];
+    for (amount, number) in (1..).zip(numbers) {
+        assert_eq!(fixture.run_transfer((0, 0), (0, number), amount), Outcome::Settled);
+    }
+    let previous_chunks = encode_ledger(&fixture.ledger);
+    fixture.restart_ledger();
+    assert!(encode_ledger(&fixture.ledger) == previous_chunks);
+    assert!(accounts.into_iter().all(|account| fixture.ledger.has_account(account)));
+    assert_eq!(
+        numbers.map(|number| fixture.read_balance(0, number)),
+        [1, 2, 3].map(Outcome::Balance)
+    );
+    let enrolment = fixture.create_enrolment(("terminal", 0, 99), 0);
+    assert_eq!(fixture.run_bank_action(0, enrolment), Outcome::Applied);
+    let new_chunks =
+        encode_ledger(&fixture.ledger).into_iter().filter(|own| !previous_chunks.contains(own));
+    assert!(new_chunks.map(|chunk| chunk.len()).sum::<usize>() < 10_000);
+}
