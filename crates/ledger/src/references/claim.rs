@@ -214,6 +214,8 @@ pub(super) struct ClaimLookup {
     instant_horizon: Micros,
     /// See [`State::compute_binding_time`].
     binding_time: Micros,
+    /// See [`State::find_day_end`].
+    day_end: Option<Micros>,
 }
 
 /// The held records of one key.
@@ -243,7 +245,20 @@ impl ClaimLookup {
         let record = (records.into_iter().flatten().max_by_key(|record| record.position))
             .or_else(|| self.converted_rejection.as_ref()?.find_latest_record(extents));
         let last_times = [standard, instant].map(|record| Some(record?.last_time));
-        Ok(record.map(|record| HeldRecords { record, last_times }))
+        let select_record = |latest| self.find_own_day(&latest, extents).unwrap_or(latest);
+        Ok(record.map(|latest| HeldRecords { record: select_record(latest), last_times }))
+    }
+
+    /// Returns the instant record of the claim's day, if the `latest` record is of a later day.
+    fn find_own_day(
+        &self,
+        latest: &DetailedRecord,
+        extents: &ReferenceExtents,
+    ) -> Option<DetailedRecord> {
+        let day_end = self.day_end.filter(|&time| latest.details.is_dated_from(time))?;
+        (self.tables[Lifetime::Instant as usize].iterate_records(extents))
+            .filter(|own| own.last_time >= self.binding_time && !own.details.is_dated_from(day_end))
+            .max_by_key(|own| (own.last_time, own.position))
     }
 }
 
@@ -260,7 +275,9 @@ impl State {
             let id = TableId { bank, lifetime };
             let table = &self.references[id];
             let mut lookup = table.look_up_key(key, self.get_retention_horizon(id));
-            if may_be_stored && lookup.records.is_empty() {
+            // The latest record suffices, unless one of another day can take its place.
+            let needs_all = || lifetime == Lifetime::Instant && self.find_day_end(claim).is_some();
+            if may_be_stored && (lookup.records.is_empty() || needs_all()) {
                 table.stored.extend_lookup(&mut lookup);
             }
             lookup
@@ -273,13 +290,14 @@ impl State {
             .filter(|_| converted_time >= Some(tables[Lifetime::Standard as usize].horizon))
             .map(|reference| compute_key("rejected-reference", reference))
             .map(|key| look_up_key(Lifetime::Standard, key, true).into());
-        // Nearly every reference is new, and needs neither time.
-        let (instant_horizon, binding_time) = if tables[Lifetime::Instant as usize].is_empty() {
-            (0, 0)
-        } else {
-            let id = TableId { bank, lifetime: Lifetime::Instant };
-            (self.get_horizon(id), self.compute_binding_time(claim))
-        };
-        ClaimLookup { tables, converted_rejection, instant_horizon, binding_time }
+        // Nearly every reference is new, and needs none of these times.
+        let (instant_horizon, binding_time, day_end) =
+            if tables[Lifetime::Instant as usize].is_empty() {
+                (0, 0, None)
+            } else {
+                let id = TableId { bank, lifetime: Lifetime::Instant };
+                (self.get_horizon(id), self.compute_binding_time(claim), self.find_day_end(claim))
+            };
+        ClaimLookup { tables, converted_rejection, instant_horizon, binding_time, day_end }
     }
 }

@@ -136,6 +136,12 @@ impl RecordDetails {
             stated_time: std::array::from_fn(|index| units.to_le_bytes()[index]),
         }
     }
+
+    /// Returns whether the payment has a date that starts at `time` or later.
+    pub fn is_dated_from(&self, time: Micros) -> bool {
+        let [low, middle, high] = self.stated_time;
+        u64::from(u32::from_le_bytes([low, middle, high, 0])) > time / Self::TIME_UNIT
+    }
 }
 
 /// A record as its table holds it.

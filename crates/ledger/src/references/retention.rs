@@ -138,6 +138,13 @@ impl State {
         policy.get_time_zone(day).get_day_start(day)
     }
 
+    /// Returns the end of the day that `claim` states, if a payment of a later day may have reused its reference.
+    pub(super) fn find_day_end(&self, claim: &Claim) -> Option<Micros> {
+        let date @ PaymentDate::Day(_) = claim.get_date()? else { return None };
+        (self.has_page_store() && !claim.get_reference()?.is_uuid())
+            .then(|| self.totals.reference_policy.convert_date(date).end().saturating_add(1))
+    }
+
     /// Returns the times of the instant records that would bind the standard ISO 20022 transaction of
     /// `claim`, but were dropped early. Their start changes once a day, so that a search can be resumed.
     pub(super) fn find_dropped_times(&self, bank: BankId, claim: &Claim) -> Option<Range<Micros>> {

@@ -78,6 +78,35 @@ fn another_reference_is_bound_only_on_its_day() {
     }
 }
 
+/// B4251. The model gets the same requests.
+#[test]
+fn a_standard_repeat_gets_the_result_of_its_own_day() {
+    let second = AlreadySettled { height: 2, index: 0 };
+    let cases = [
+        (6, create_instant("A", MORNING + DAY), second),
+        (7, create_instant("A", MORNING + DAY), REPEAT),
+        (7, create_dated(1, "A", 2), REPEAT),
+    ];
+    for (version, reuse, expected) in cases {
+        let mut fixture = Fixture::with_rules_version(Some(version));
+        let mut model = crate::model::Model::new(&fixture.cluster.genesis);
+        for (time, payment, expected) in [
+            (MORNING, create_instant("A", MORNING), Settled),
+            (MORNING + DAY, reuse, Settled),
+            (3 * DAY, create_dated(1, "A", 1), expected),
+            (4 * DAY, create_dated(1, "A", 2), second),
+            (9 * DAY - 1, create_dated(1, "A", 1), expected),
+        ] {
+            fixture.time = time;
+            let requests = [fixture.sign_request(TERMINAL, time, payment)];
+            let execution = fixture.commit_requests(&requests);
+            assert_eq!(execution.entries[0].outcome, expected, "version {version} at {time}");
+            assert_eq!(model.execute_block(fixture.height, time, &requests), execution);
+            fixture.restart_ledger();
+        }
+    }
+}
+
 #[test]
 fn a_status_shows_a_retained_record() {
     let mut fixture = Fixture::new();

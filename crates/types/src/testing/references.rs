@@ -73,6 +73,8 @@ struct Record {
     content: Content,
     position: EntryPosition,
     outcome: Outcome,
+    /// The start of a payment's date, or zero if the rules do not record it.
+    stated_time: Micros,
 }
 
 #[derive(Clone)]
@@ -96,8 +98,8 @@ struct Table {
     retention_us: Micros,
     /// The count of all copies that have expired, retained or not.
     expired_count: usize,
-    /// The count of each key's copies in both queues, if it exceeds one.
-    copy_counts: HashMap<Key, usize>,
+    /// The copies of each key in both queues that precede the one in `records`.
+    earlier_copies: HashMap<Key, VecDeque<(Record, Micros)>>,
     /// The records from the genesis, which precede `queue` and never expire.
     synthetic_count: usize,
     /// Each signer's counts of copies, by the last time of their bucket.
@@ -126,10 +128,10 @@ impl Table {
 
     fn drop_copies(&mut self, horizon: Micros) {
         while let Some((_, key)) = self.retained_queue.pop_front_if(|copy| copy.0 < horizon) {
-            match self.copy_counts.remove(&key) {
+            match self.earlier_copies.get_mut(&key) {
                 None => _ = self.records.remove(&key),
-                Some(2) => {}
-                Some(count) => _ = self.copy_counts.insert(key, count - 1),
+                Some(copies) if copies.len() == 1 => _ = self.earlier_copies.remove(&key),
+                Some(copies) => _ = copies.pop_front(),
             }
         }
     }
@@ -170,10 +172,16 @@ impl Table {
             _ => buckets.push((bucket_end, 1)),
         }
         self.queue.push_back((last_time, key));
-        if self.records.insert(key, (record, last_time)).is_some() {
-            *self.copy_counts.entry(key).or_insert(1) += 1;
+        if let Some(copy) = self.records.insert(key, (record, last_time)) {
+            self.earlier_copies.entry(key).or_default().push_back(copy);
         }
     }
+}
+
+fn is_uuid(operation: &Operation) -> bool {
+    let text = operation.get_reference().map_or("", |reference| reference.as_str());
+    text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
+        && text.chars().all(|own| own == '-' || own.is_ascii_hexdigit())
 }
 
 fn get_table_index(operation: &Operation) -> usize {
@@ -306,7 +314,7 @@ impl ReferenceModel {
                 counts_retained_since: None,
                 retention_us: 0,
                 expired_count: 0,
-                copy_counts: HashMap::new(),
+                earlier_copies: HashMap::new(),
                 synthetic_count: synthetic_count as usize,
                 buckets: HashMap::new(),
             }
@@ -403,6 +411,7 @@ impl ReferenceModel {
         outcome: Outcome,
     ) {
         let Some((key, _)) = request.get_key_and_date() else { return };
+        let stated_time = self.get_stated_time(request.operation);
         let keys = [Some(key), request.find_second_key()];
         for table in &mut self.tables[usize::from(request.access.bank)] {
             let find_record = |key| Some((key, table.records.get(&key)?.clone()));
@@ -412,10 +421,16 @@ impl ReferenceModel {
                 .filter_map(find_record)
                 .find(|own| own.1.0.position == reservation)
             {
-                let record = Record { position: request.position, outcome, ..first };
+                let record = Record { position: request.position, outcome, stated_time, ..first };
                 table.add_record(request.signer, key, record, last_time.max(self.time));
             }
         }
+    }
+
+    fn get_stated_time(&self, operation: &Operation) -> Micros {
+        let is_recorded = self.rules.keeps_all_records && operation.get_recall().is_none();
+        let date = operation.get_details().filter(|_| is_recorded).and_then(|own| own.terms.date);
+        self.convert_date(date).map_or(0, |(first, _)| first)
     }
 
     /// Returns the first and the last time of `date`.
@@ -437,9 +452,6 @@ impl ReferenceModel {
         record: &Record,
         last_time: Micros,
     ) -> bool {
-        let text = operation.get_reference().map_or("", |reference| reference.as_str());
-        let is_uuid = text.split('-').map(str::len).eq([8, 4, 4, 4, 12])
-            && text.chars().all(|own| own == '-' || own.is_ascii_hexdigit());
         let time = self.convert_date(date).map_or(self.time, |(first, _)| first);
         let utc_date = TimeZone::default().get_date(time);
         let days = (-2..=2).map(|offset| utc_date.add_days(offset));
@@ -448,7 +460,9 @@ impl ReferenceModel {
             Some(PaymentDate::Day(_)) => time,
             _ => starts.rev().find(|&start| start <= time).unwrap_or(0),
         };
-        is_uuid || last_time >= day_start || matches!(record.outcome, Outcome::Reserved { .. })
+        is_uuid(operation)
+            || last_time >= day_start
+            || matches!(record.outcome, Outcome::Reserved { .. })
     }
 
     fn find_record(
@@ -463,7 +477,21 @@ impl ReferenceModel {
                 || self.is_bound_by(request.operation, date, record, *last_time))
             .then_some(record)
         });
-        records.max_by_key(|record| record.position)
+        let latest = records.max_by_key(|record| record.position)?;
+        let find_own_day = || {
+            let is_day = matches!(date, Some(PaymentDate::Day(_))) && !is_uuid(request.operation);
+            let (start, end) =
+                self.convert_date(date).filter(|own| is_day && latest.stated_time > own.1)?;
+            let instant = &self.tables[usize::from(request.access.bank)][1];
+            let copies = instant
+                .earlier_copies
+                .get(&key)
+                .into_iter()
+                .flatten()
+                .chain(instant.records.get(&key));
+            Some(&copies.rev().find(|own| own.1 >= start && own.0.stated_time <= end)?.0)
+        };
+        find_own_day().or(Some(latest))
     }
 
     /// Returns `exact_key`, unless that is free and the spaces in the reference do not count.
@@ -566,8 +594,8 @@ impl ReferenceModel {
         if table.records.get(&key).is_none_or(|own| own.1 < last_time) {
             let is_reserved =
                 matches!(first.outcome, Outcome::Reserved { .. }) && !renews_reservations;
-            let has_max_copies =
-                table.retention_horizon.is_some() && table.copy_counts.get(&key) >= Some(&128);
+            let has_max_copies = table.retention_horizon.is_some()
+                && table.earlier_copies.get(&key).is_some_and(|own| own.len() >= 127);
             if denial.is_some() || is_reserved || has_max_copies || self.is_full(request) {
                 return Some(Outcome::Rejected(RecordNotRenewed));
             }
@@ -602,7 +630,9 @@ impl ReferenceModel {
             _ => outcome,
         };
         let last_time = self.convert_date(date).map_or(0, |(_, last)| last).max(self.time);
-        let record = Record { content: Content::from_operation(operation), position, outcome };
+        let stated_time = self.get_stated_time(operation);
+        let record =
+            Record { content: Content::from_operation(operation), position, outcome, stated_time };
         let key = self.select_key(request, key, date);
         self.get_table(request).add_record(signer, key, record, last_time);
     }
