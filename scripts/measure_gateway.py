@@ -140,6 +140,7 @@ def measure_rate(run: Run, options: argparse.Namespace) -> None:
     gateways = [run.start_gateway(bank) for bank in (0, 1)]
     time.sleep(max(0.5, started_at + SETUP_S - time.monotonic()))
     arguments = [*GATEWAY_ADDRESSES, options.rate, options.duration_s, run.directory]
+    arguments.append(options.http2_connections)
     hub = run.start_process([BUILD_DIRECTORY / "examples/hub_load", *arguments])
     print(hub.communicate()[0].decode(), end="")
     if hub.returncode:
@@ -157,6 +158,7 @@ def main() -> None:
     parser.add_argument("--rate", type=int, default=15_000)
     parser.add_argument("--round-trip-ms", type=int, default=200)
     parser.add_argument("--duration-s", type=int, default=15)
+    parser.add_argument("--http2-connections", type=int, default=8, help="0 selects HTTP/1.1")
     parser.add_argument("--with-acceptance", action="store_true")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:

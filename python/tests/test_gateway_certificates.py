@@ -3,14 +3,18 @@
 import contextlib
 import datetime
 import http.client
+import itertools
+import re
 import signal
 import socket
 import ssl
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from hub import Hub, run_gateway_process
 from identities import write_identity
-from iso_messages import format_pacs_008
+from iso_messages import create_uetr, format_pacs_008
 from local_cluster import TEST_TIMEOUT_S, run_cluster, wait_until
 
 CALL = b"GET /openapi.yaml HTTP/1.1\r\nHost: wulan\r\nConnection: close\r\n\r\n"
@@ -134,3 +138,48 @@ def test_a_hangup_does_not_end_a_gateway_without_tls(network):
     with run_gateway_process(network) as (address, gateway):
         gateway.send_signal(signal.SIGHUP)
         assert Hub(f"http:{address}").read_statuses(format_pacs_008((2712, "1"))) == ["ACSC"]
+
+
+def run_curl(*arguments):
+    command = ["curl", "--silent", "--show-error", "--write-out", "%{http_version}", *arguments]
+    return subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
+
+def test_http2_calls_share_a_connection_and_get_their_answers_at_a_stop(network, tmp_path):
+    identity, paths = write_identity(tmp_path / "hub.pem"), []
+    for number in range(900, 920):
+        paths.append(tmp_path / f"{number}.xml")
+        paths[-1].write_text(format_pacs_008((number, "1")))
+    with ThreadPoolExecutor() as executor, run_tls_gateway(network, tmp_path, identity) as started:
+        port, gateway = started
+        options = ["--cacert", tmp_path / "server.pem", "--cert", identity]
+        assert run_curl(*options, f"https://127.0.0.1:{port}/health").endswith("2")
+        options += ["--write-out", "connections=%{num_connects}\n"]
+        calls = [
+            ["--next", *options, "--data-binary", f"@{path}", f"https://127.0.0.1:{port}/messages"]
+            for path in paths
+        ]
+
+        def count_pending():
+            metrics = run_curl(*options, f"https://127.0.0.1:{port}/metrics")
+            return int(re.search(r"pending_transactions (\d+)", metrics)[1])
+
+        with network.pause_replicas(2, 3):
+            output = executor.submit(run_curl, "--parallel", *[*itertools.chain(*calls)][1:])
+            wait_until(lambda: count_pending() == len(paths))
+            gateway.terminate()
+        assert output.result().count("<TxSts>ACSC<") == len(paths)
+        assert output.result().count("connections=1") == 1
+        gateway.wait(TEST_TIMEOUT_S)
+
+
+def test_http2_without_tls_streams_events_and_checks_the_host(network):
+    url, option = network.gateway_urls[1], "--http2-prior-knowledge"
+    assert run_curl(option, f"{url}/openapi.yaml").endswith("\n2")
+    assert "forbidden" in run_curl(option, "--header", "Host: bank.example", f"{url}/health")
+    assert Hub(network.gateway_urls[0]).read_statuses(format_pacs_008((930, "1"))) == ["ACSC"]
+    with subprocess.Popen(["curl", "-sN", option, f"{url}/events"], stdout=subprocess.PIPE) as curl:
+        try:
+            assert any(create_uetr(930).encode() in line for line in curl.stdout)
+        finally:
+            curl.terminate()

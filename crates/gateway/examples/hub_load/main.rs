@@ -1,5 +1,7 @@
 //! Loads two gateways like a pair of hubs:
-//! `hub_load PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY`.
+//! `hub_load PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY HTTP2_CONNECTIONS`.
+//!
+//! With 0 of those connections, each message in flight has one of HTTP/1.1.
 //!
 //! It sends single instant payments from `AAAADEFF` to `BBBBFRPP` at Poisson times, over mutual TLS,
 //! and accepts any reservation. Latencies count from when a payment was due. It fails unless every payment
@@ -137,22 +139,27 @@ async fn send_payments(
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    let [_, payer, payee, rate, seconds, tls_directory] = &Vec::from_iter(std::env::args())[..]
+    let [_, payer, payee, rate, seconds, tls_directory, http2_count] =
+        &Vec::from_iter(std::env::args())[..]
     else {
-        bail!("expected PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY");
+        bail!("expected PAYER_ADDRESS PAYEE_ADDRESS RATE SECONDS TLS_DIRECTORY HTTP2_CONNECTIONS");
     };
     // The table of open files must not grow during the measurement.
     let last_descriptor = wulan_node::raise_file_limit().min(65_536) - 1;
     rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), last_descriptor as i32)?;
-    let create_pool = |address: &str| {
-        let pool = ConnectionPool::new(address.parse()?, tls_directory.as_ref())?;
+    let create_pool = async |address: &str| {
+        let mut pool = ConnectionPool::new(address.parse()?, tls_directory.as_ref())?;
+        pool.open_http2_connections(http2_count.parse()?).await?;
         anyhow::Ok(Arc::new(pool))
     };
     let arrivals = Arc::<Arrivals>::default();
-    let reader = tokio::spawn(read_events(create_pool(payee)?, arrivals.clone()));
-    let payments =
-        send_payments(create_pool(payer)?, rate.parse()?, Duration::from_secs(seconds.parse()?))
-            .await?;
+    let reader = tokio::spawn(read_events(create_pool(payee).await?, arrivals.clone()));
+    let payments = send_payments(
+        create_pool(payer).await?,
+        rate.parse()?,
+        Duration::from_secs(seconds.parse()?),
+    )
+    .await?;
     print_latencies("pacs.002", payments.iter().map(|payment| payment.2).collect());
     let (deadline, mut latencies) = (Instant::now() + EVENT_TIMEOUT, Vec::new());
     for (uetr, due_at, _) in &payments {

@@ -5,6 +5,9 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use axum::http::Request;
+use bytes::Bytes;
+use h2::client::SendRequest;
 use parking_lot::Mutex;
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
@@ -19,10 +22,24 @@ use crate::find_between;
 
 type Stream = TlsStream<TcpStream>;
 
+async fn post_over_http2(sender: SendRequest<Bytes>, message: &str) -> Result<String> {
+    let request = Request::post("https://localhost/messages").body(())?;
+    let (response, mut upload) = sender.ready().await?.send_request(request, false)?;
+    upload.send_data(Bytes::copy_from_slice(message.as_bytes()), true)?;
+    let (mut body, mut report) = (response.await?.into_body(), Vec::new());
+    while let Some(chunk) = body.data().await.transpose()? {
+        body.flow_control().release_capacity(chunk.len())?;
+        report.extend(chunk);
+    }
+    Ok(String::from_utf8(report)?)
+}
+
 pub struct ConnectionPool {
     address: SocketAddr,
     connector: TlsConnector,
     idle_streams: Mutex<Vec<BufReader<Stream>>>,
+    /// Empty for HTTP/1.1.
+    http2_senders: Vec<SendRequest<Bytes>>,
 }
 
 impl ConnectionPool {
@@ -37,7 +54,24 @@ impl ConnectionPool {
                 vec![CertificateDer::from_pem_file(tls_directory.join("hub.pem"))?],
                 PrivateKeyDer::from_pem_file(tls_directory.join("hub.key"))?,
             )?;
-        Ok(Self { address, connector: Arc::new(config).into(), idle_streams: Mutex::default() })
+        Ok(Self {
+            address,
+            connector: Arc::new(config).into(),
+            idle_streams: Mutex::default(),
+            http2_senders: Vec::new(),
+        })
+    }
+
+    /// Makes messages share `count` HTTP/2 connections.
+    pub async fn open_http2_connections(&mut self, count: usize) -> Result<()> {
+        for _ in 0..count {
+            let mut builder = h2::client::Builder::new();
+            builder.initial_connection_window_size(16 << 20);
+            let (sender, connection) = builder.handshake(self.open_stream().await?).await?;
+            tokio::spawn(connection);
+            self.http2_senders.push(sender);
+        }
+        Ok(())
     }
 
     pub async fn open_stream(&self) -> Result<Stream> {
@@ -47,6 +81,10 @@ impl ConnectionPool {
     }
 
     pub async fn post_message(&self, message: &str) -> Result<String> {
+        if !self.http2_senders.is_empty() {
+            let sender = &self.http2_senders[rand::random_range(0..self.http2_senders.len())];
+            return post_over_http2(sender.clone(), message).await;
+        }
         let idle_stream = self.idle_streams.lock().pop();
         let mut stream = match idle_stream {
             Some(stream) => stream,

@@ -31,8 +31,9 @@ pub(super) async fn check_caller(
         ));
     }
     // A page's own name can resolve to loopback.
-    if !has_tls && headers.get(header::HOST).is_some_and(|host| !is_loopback_host(host.as_bytes()))
-    {
+    let authority = request.uri().authority().map(|authority| authority.as_str().as_bytes());
+    let mut hosts = authority.into_iter().chain(headers.get(header::HOST).map(AsRef::as_ref));
+    if !has_tls && !hosts.all(is_loopback_host) {
         return Err(Problem::new(
             ProblemKind::Forbidden,
             "without TLS, Host must be localhost or a loopback address",

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Extension;
 use axum::body::Body;
@@ -12,6 +13,8 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures_util::{StreamExt, stream};
 use serde::Deserialize;
+use tokio::sync::mpsc;
+use tokio_util::task::AbortOnDropHandle;
 use wulan_client::ClientError;
 use wulan_node::ConnectionHandle;
 use wulan_types::Refusal;
@@ -19,6 +22,9 @@ use wulan_types::Refusal;
 use super::problem::{Problem, ProblemKind};
 use super::state::GatewayState;
 use crate::events::{Cursor, EventStream};
+
+/// A stream ends if its hub accepts no data for this long.
+const STALL_TIMEOUT: Duration = Duration::from_secs(45);
 
 /// A misspelt parameter would repeat every event.
 #[derive(Deserialize)]
@@ -69,13 +75,19 @@ pub(super) async fn stream_events(
     let first_page = (events.read_page().await)
         .inspect_err(|error| tracing::warn!(%error, "refusing a stream of events"))
         .map_err(convert_error)?;
-    let later_chunks = stream::unfold((events, permit), |(mut events, permit)| async move {
+    // An HTTP/2 connection outlasts a stream that is not read, so only a task can release its permit.
+    let (sender, mut receiver) = mpsc::channel(1);
+    let reader = AbortOnDropHandle::new(tokio::spawn(async move {
+        let _permit = permit;
         // The hub gets the error's status when it reconnects.
-        let chunk = events
-            .read_chunk()
-            .await
-            .inspect_err(|error| tracing::warn!(%error, "ending a stream of events"));
-        Some((chunk.ok()?, (events, permit)))
+        let log_error = |error: &_| tracing::warn!(%error, "ending a stream of events");
+        while let Ok(chunk) = events.read_chunk().await.inspect_err(log_error)
+            && sender.send_timeout(chunk, STALL_TIMEOUT).await.is_ok()
+        {}
+    }));
+    let later_chunks = stream::poll_fn(move |context| {
+        let _reader = &reader;
+        receiver.poll_recv(context)
     });
     let chunks = (stream::iter([Bytes::from_static(b": connected\n"), first_page])
         .chain(later_chunks))

@@ -67,6 +67,7 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
                 Some(&files.clients),
                 is_reload,
             )
+            .map(|acceptor| acceptor.offer_http2())
         })
     });
     let acceptor = acceptor.transpose()?;
@@ -101,6 +102,7 @@ pub async fn serve_hub(terminal: TerminalOptions, listener: ListenerOptions) -> 
         max_connections,
         acceptor,
         stop: stop.clone(),
+        permits_http2: true,
         ..HttpServer::default()
     };
     let server = tokio::spawn(server.serve_listener(socket));

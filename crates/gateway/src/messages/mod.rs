@@ -97,13 +97,14 @@ impl MessageService {
         &self,
         kind: MessageKind,
         transaction_count: usize,
+        needs_connection: bool,
     ) -> Option<[Option<SemaphorePermit<'_>>; 2]> {
         let permit_count = transaction_count.clamp(1, self.max_transactions) as u32;
         if kind == MessageKind::Status {
             return Some([Some(self.answer_permits.try_acquire_many(permit_count).ok()?), None]);
         }
         let permits = [
-            self.message_permits.try_acquire().ok()?,
+            self.message_permits.try_acquire_many(needs_connection.into()).ok()?,
             self.transaction_permits.try_acquire_many(permit_count).ok()?,
         ];
         let is_overloaded =
@@ -111,10 +112,12 @@ impl MessageService {
         (!is_overloaded).then_some(permits.map(Some))
     }
 
-    /// Returns the pacs.002, and the status of each transaction.
+    /// Returns the pacs.002, and the status of each transaction. With `needs_connection`, the call
+    /// occupies a whole connection.
     pub async fn answer_message(
         self: &Arc<Self>,
         bytes: Bytes,
+        needs_connection: bool,
     ) -> Result<(Vec<u8>, Vec<TransactionStatus>), MessageError> {
         let received_at = Instant::now();
         let deadline = tokio::time::Instant::from(received_at + RESULT_TIMEOUT);
@@ -122,8 +125,9 @@ impl MessageService {
             (timeout_at(deadline, self.read_delivery(&bytes)).await).map_err(|_| {
                 MessageError::Unavailable("the ledger's directory is unavailable".into())
             })??;
-        let _permits =
-            self.admit_message(header.kind, instructions.len()).ok_or(MessageError::Overload)?;
+        let _permits = self
+            .admit_message(header.kind, instructions.len(), needs_connection)
+            .ok_or(MessageError::Overload)?;
         let message = Arc::new(MessageRun::new(self.clone(), &header, bytes, received_at));
         let is_bulk = instructions.len() > 1;
         let statuses =

@@ -20,13 +20,14 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use prometheus_client::metrics::counter::Counter;
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, copy, sink};
+use tokio::io::{AsyncBufReadExt, AsyncRead, AsyncWrite, AsyncWriteExt, BufReader, copy, sink};
 use tokio::net::TcpStream;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use super::error::HttpError;
+use super::http2::PREFACE_START;
 use super::parse_errors::ParseErrorCapture;
 use super::phase::{ConnectionHandle, ObservedStream, Phase};
 use super::tls::{HttpAcceptor, accept_caller};
@@ -45,6 +46,7 @@ pub(super) struct CallService {
     pub needs_free_connection: AtomicBool,
     pub stop: CancellationToken,
     pub overload_count: Counter,
+    pub permits_http2: bool,
 }
 
 impl CallService {
@@ -79,9 +81,14 @@ impl CallService {
 
     async fn serve_stream(
         &self,
-        mut stream: impl AsyncRead + AsyncWrite + Unpin,
+        stream: impl AsyncRead + AsyncWrite + Unpin,
         handle: &ConnectionHandle,
     ) -> Result<()> {
+        // Longer reads bypass this buffer.
+        let mut stream = BufReader::with_capacity(PREFACE_START.len(), stream);
+        if self.permits_http2 && stream.fill_buf().await? == PREFACE_START {
+            return Box::pin(self.serve_http2(stream, handle)).await;
+        }
         let expires_at = Instant::now() + CONNECTION_LIFETIME;
         let capture = ParseErrorCapture::new();
         let service =

@@ -30,6 +30,8 @@ pub struct HttpServer {
     pub stop: CancellationToken,
     /// Counts the responses with status 503.
     pub overload_count: Counter,
+    /// The router must then limit its own calls, their bodies and their durations.
+    pub permits_http2: bool,
 }
 
 impl HttpServer {
@@ -41,6 +43,7 @@ impl HttpServer {
             needs_free_connection: false.into(),
             stop: self.stop.clone(),
             overload_count: self.overload_count,
+            permits_http2: self.permits_http2,
         });
         let (tasks, handles) = Default::default();
         let mut connections = Connections { service, acceptor: self.acceptor, tasks, handles };

@@ -1,7 +1,8 @@
-//! The HTTP/1.1 server of the API, the operator port and the gateway, with bounds on connections and time.
+//! The HTTP server of the API, the operator port and the gateway, with bounds on connections and time.
 
 mod connection;
 mod error;
+mod http2;
 mod listener;
 mod parse_errors;
 mod phase;

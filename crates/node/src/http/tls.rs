@@ -33,6 +33,13 @@ impl HttpAcceptor {
         }
         Self { acceptor: Arc::new(config).into(), verifier }
     }
+
+    /// For a server with [`super::HttpServer::permits_http2`].
+    pub fn offer_http2(self) -> Self {
+        let mut config = ServerConfig::clone(self.acceptor.config());
+        config.alpn_protocols = ["h2", "http/1.1", "http/1.0"].map(Vec::from).into();
+        Self { acceptor: Arc::new(config).into(), ..self }
+    }
 }
 
 /// Runs the handshake. The returned future ends once the caller's certificate has expired, or a later

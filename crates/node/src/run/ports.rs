@@ -56,6 +56,7 @@ impl TerminalPorts {
             acceptor: api_acceptor,
             stop: api_stop.clone(),
             overload_count: node.status.activity.counters.get_http_overloads(),
+            permits_http2: false,
         };
         let api_server = Some(tokio::spawn(server.serve_listener(listener)));
         Ok(Self { client_listener, api_server, api_stop })
