@@ -48,12 +48,13 @@ pub fn check_home_keys(home_directory: &Path) -> Result<()> {
 
 /// Precedes `start`, which reports a home that cannot be read.
 pub fn check_reachable_home(home_directory: &Path, printer: Printer) -> Result<()> {
+    // No signal handler exists yet, so a usual start reads neither the config nor the genesis here.
+    let Err(error) = check_home_keys(home_directory) else { return Ok(()) };
     let Ok(config) = Home::read_config(home_directory) else { return Ok(()) };
     let addresses = [config.peer_listen_address, config.client_listen_address];
     if addresses.iter().all(|address| address.ip().is_loopback()) {
         return Ok(());
     }
-    let Err(error) = check_home_keys(home_directory) else { return Ok(()) };
     let genesis = read_genesis_file(&home_directory.join("genesis.json"))?;
     if genesis.parameters.get_initial_rules_version() >= FIRST_STRICT_GENESIS {
         return Err(error);
