@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures_util::future::join_all;
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::task::block_in_place;
 use tokio::time::timeout_at;
@@ -87,10 +86,20 @@ impl MessageService {
         if bytes.len() <= MAX_INLINE_BYTES { parse() } else { block_in_place(parse) }
     }
 
-    async fn read_delivery(&self, bytes: &[u8]) -> Result<Delivery, MessageError> {
-        let settings = self.terminal.read_settings().await;
-        let settings = settings.map_err(|error| MessageError::Unavailable(error.to_string()))?;
-        self.parse_message(bytes, &settings).map_err(MessageError::Invalid)
+    async fn read_settings(
+        &self,
+        deadline: tokio::time::Instant,
+    ) -> Result<Arc<Settings>, MessageError> {
+        if let Some(settings) = self.terminal.find_current_settings() {
+            return Ok(settings);
+        }
+        // Boxed, since the router moves the future of each call several times.
+        match timeout_at(deadline, Box::pin(self.terminal.read_settings())).await {
+            Ok(result) => result.map_err(|error| MessageError::Unavailable(error.to_string())),
+            Err(_) => {
+                Err(MessageError::Unavailable("the ledger's directory is unavailable".into()))
+            }
+        }
     }
 
     fn admit_message(
@@ -121,34 +130,31 @@ impl MessageService {
     ) -> Result<(Vec<u8>, Vec<TransactionStatus>), MessageError> {
         let received_at = Instant::now();
         let deadline = tokio::time::Instant::from(received_at + RESULT_TIMEOUT);
+        let settings = self.read_settings(deadline).await?;
         let Delivery { header, instructions } =
-            (timeout_at(deadline, self.read_delivery(&bytes)).await).map_err(|_| {
-                MessageError::Unavailable("the ledger's directory is unavailable".into())
-            })??;
+            self.parse_message(&bytes, &settings).map_err(MessageError::Invalid)?;
         let _permits = self
             .admit_message(header.kind, instructions.len(), needs_connection)
             .ok_or(MessageError::Overload)?;
         let message = Arc::new(MessageRun::new(self.clone(), &header, bytes, received_at));
         let is_bulk = instructions.len() > 1;
-        let statuses =
-            join_all(instructions.into_iter().enumerate().map(|(index, instruction)| {
-                let message = message.clone();
-                let run = Box::pin(async move {
-                    match timeout_at(deadline, message.run_transaction(index, instruction)).await {
-                        Ok(result) => result.unwrap_or_else(create_pending_status),
-                        Err(_) => create_pending_status("no result arrived before the timeout"),
-                    }
-                });
-                async move {
-                    match is_bulk {
-                        true => AbortOnDropHandle::new(tokio::spawn(run))
-                            .await
-                            .unwrap_or_else(create_pending_status),
-                        false => run.await,
-                    }
+        let mut runs = instructions.into_iter().enumerate().map(|(index, instruction)| {
+            let message = message.clone();
+            Box::pin(async move {
+                match timeout_at(deadline, message.run_transaction(index, instruction)).await {
+                    Ok(result) => result.unwrap_or_else(create_pending_status),
+                    Err(_) => create_pending_status("no result arrived before the timeout"),
                 }
-            }));
-        let statuses = statuses.await;
+            })
+        });
+        let mut statuses = Vec::new();
+        if is_bulk {
+            for task in Vec::from_iter(runs.map(|run| AbortOnDropHandle::new(tokio::spawn(run)))) {
+                statuses.push(task.await.unwrap_or_else(create_pending_status));
+            }
+        } else if let Some(run) = runs.next() {
+            statuses.push(run.await);
+        }
         Ok((header.format_report(&statuses), statuses))
     }
 }

@@ -26,7 +26,8 @@ fn is_own_rejection(result: &RowResult) -> bool {
 impl MessageRun {
     async fn submit_row(&self, row: &Row) -> Result<RowResult> {
         if self.times.is_some_and(|times| times.may_have_unrecorded_verdict(row)) {
-            let statuses = self.ledger.read_statuses([row.create_subject()].into_iter(), 0).await?;
+            let subjects = [row.create_subject()].into_iter();
+            let statuses = Box::pin(self.ledger.read_statuses(subjects, 0)).await?;
             ensure!(
                 statuses != [PaymentStatus::Unused],
                 "release 0.3.0 may have answered this transaction without a record; if it never got an answer, give it a current CreDtTm with an offset"

@@ -21,15 +21,14 @@ const CREDITOR_REFERENCE_PATH: &str = "RmtInf/Strd/CdtrRefInf/Ref";
 /// Returns one spelling for all that mean the same value.
 fn normalize_value<'a>(field: &Field<'a>, is_amount: bool) -> Cow<'a, str> {
     let text = field.text.trim_ascii();
-    match field.path.rsplit('/').next() {
+    let name_start = field.path.bytes().rposition(|byte| byte == b'/').map_or(0, |index| index + 1);
+    match &field.path[name_start..] {
         _ if is_amount => {
             let (whole, fraction) = text.split_once('.').unwrap_or((text, ""));
             [whole.trim_start_matches(['+', '0']), fraction.trim_end_matches('0')].join(".").into()
         }
-        Some("UETR" | "OrgnlUETR") => text.to_ascii_lowercase().into(),
-        Some("BICFI" | "AnyBIC" | "IBAN") => {
-            normalize_identifier(text).map_or(text.into(), Cow::from)
-        }
+        "UETR" | "OrgnlUETR" => text.to_ascii_lowercase().into(),
+        "BICFI" | "AnyBIC" | "IBAN" => normalize_identifier(text).map_or(text.into(), Cow::from),
         _ => normalize_text(text),
     }
 }

@@ -3,7 +3,7 @@
 
 use anyhow::{Result, ensure};
 
-use super::record::Record;
+use super::record::{Record, split_top_name};
 
 /// These change who settles, or when.
 const UNSUPPORTED_PREFIXES: [&str; 5] =
@@ -89,8 +89,8 @@ fn is_known(record_name: &str, name: &str, child_name: &str) -> bool {
 
 pub fn check_elements(record: &Record) -> Result<()> {
     for field in record.list_all_fields() {
-        let (path, mut names) = (field.path, field.path.split('/'));
-        let [name, child_name] = [(); 2].map(|()| names.next().unwrap_or_default());
+        let (path, (name, rest)) = (field.path, split_top_name(field.path));
+        let child_name = split_top_name(rest).0;
         ensure!(name != record.name, "it contains another {name}");
         ensure!(
             !UNSUPPORTED_PREFIXES.iter().any(|prefix| path.starts_with(prefix)),

@@ -30,8 +30,20 @@ pub struct Field<'a> {
 
 impl Field<'_> {
     pub fn get_top_name(&self) -> &str {
-        self.path.split_once('/').map_or(self.path, |(name, _)| name)
+        split_top_name(self.path).0
     }
+}
+
+/// Returns the first name of `path`, and the rest. `str::split` is tuned for longer texts.
+pub(super) fn split_top_name(path: &str) -> (&str, &str) {
+    let index = path.bytes().position(|byte| byte == b'/');
+    index.map_or((path, ""), |index| (&path[..index], &path[index + 1..]))
+}
+
+/// Counts the leading names that two paths share.
+fn count_common_names(left: &str, right: &str) -> usize {
+    let [left, right] = [left, right].map(|path| path.bytes().chain([b'/']));
+    left.zip(right).take_while(|(own, other)| own == other).filter(|(own, _)| *own == b'/').count()
 }
 
 /// A child of the message's element, with the texts of its leaf elements by relative path.
@@ -105,7 +117,9 @@ impl Record {
 
     pub(super) fn add_field(&mut self, path: &str, path_suffix: &str, text: &str) -> Result<()> {
         let start = self.arena.len();
-        self.arena.extend([path, path_suffix, text]);
+        self.arena.push_str(path);
+        self.arena.push_str(path_suffix);
+        self.arena.push_str(text);
         let end = self.arena.len();
         ensure!(end <= MAX_ELEMENT_BYTES, "{} exceeds {MAX_ELEMENT_BYTES} bytes", self.name);
         let shared_depth = std::mem::replace(&mut self.shared_depth, usize::MAX);
@@ -139,7 +153,14 @@ impl Record {
     }
 
     pub fn has_path_prefix(&self, prefix: &str) -> bool {
-        self.fields.iter().any(|(range, ..)| self.arena[range.clone()].starts_with(prefix))
+        self.fields.iter().any(|(range, ..)| self.has_prefix(range, prefix))
+    }
+
+    /// Most paths differ in their first byte, which needs no call of `memcmp`.
+    fn has_prefix(&self, path: &Range<usize>, prefix: &str) -> bool {
+        let path = &self.arena.as_bytes()[path.clone()];
+        prefix.bytes().next().is_none_or(|first| path.first() == Some(&first))
+            && path.starts_with(prefix.as_bytes())
     }
 
     /// Lists the path of each element, in the order of the start tags.
@@ -157,17 +178,16 @@ impl Record {
     /// Returns the trimmed text of an element that may occur once. It fails if another XML reader
     /// could find other text: in a child of the element, or in a second one of its ancestors.
     pub fn find_text(&self, path: &str) -> Result<Option<&str>> {
-        let top_name = path.split_once('/').map_or(path, |(name, _)| name);
+        let top_name = split_top_name(path).0;
         let (mut text, mut found_depth) = (None, 0);
         for (range, text_range, shared_depth) in &self.fields {
-            let own_path = &self.arena[range.clone()];
-            if !own_path.starts_with(top_name) {
+            if !self.has_prefix(range, top_name) {
                 continue;
             }
-            let names = path.split('/').zip(own_path.split('/'));
-            let depth = names.take_while(|(left, right)| left == right).count();
-            let repeated_name = path.split('/').nth(*shared_depth);
-            if let Some(name) = repeated_name.filter(|_| *shared_depth < depth.min(found_depth))
+            let own_path = &self.arena[range.clone()];
+            let depth = count_common_names(path, own_path);
+            if *shared_depth < depth.min(found_depth)
+                && let Some(name) = path.split('/').nth(*shared_depth)
                 && !REPEATABLE_NAMES.contains(&name)
             {
                 let names = Vec::from_iter(path.split('/').take(shared_depth + 1));

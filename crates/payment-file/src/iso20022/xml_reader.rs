@@ -22,7 +22,8 @@ const MAX_DEPTH: usize = 32;
 /// Each serializer writes its own hints in it.
 const SCHEMA_INSTANCE_NAMESPACE: &str = "http://www.w3.org/2001/XMLSchema-instance";
 const HASH_CHUNK_BYTES: u64 = 256 * 1024;
-const BUFFER_BYTES: usize = 16 * 1024;
+/// A message of one transaction fits. Each message allocates one.
+const BUFFER_BYTES: usize = 4 * 1024;
 
 enum Token {
     Start,
@@ -46,6 +47,10 @@ pub struct MessageReader<R> {
     path: String,
     /// The length of `path` before each open element.
     path_lengths: Vec<usize>,
+    /// By depth, whether the open element has the namespace of `Document`, and that as its default.
+    inherits_definition: [bool; MAX_DEPTH + 1],
+    /// The depth of the outermost open `SplmtryData` of a record.
+    supplement_depth: Option<usize>,
     /// The start of relative paths in `path`, while a record is open.
     field_offset: Option<usize>,
     /// The offsets in the file at which the last event and the last record start.
@@ -91,6 +96,8 @@ impl<R: Read + Seek> MessageReader<R> {
             line: 1,
             path: String::with_capacity(256),
             path_lengths: Vec::with_capacity(MAX_DEPTH),
+            inherits_definition: [false; MAX_DEPTH + 1],
+            supplement_depth: None,
             field_offset: None,
             event_offset: 0,
             record_offset: 0,
@@ -248,19 +255,35 @@ impl<R: Read + Seek> MessageReader<R> {
         self.path.push('/');
         self.path.push_str(name);
         self.is_leaf = true;
+        let depth = self.path_lengths.len();
+        // The schemas allow any content in supplementary data.
+        let is_supplementary = self.field_offset.is_some() && self.supplement_depth.is_some();
+        if self.document_depth.is_some() && depth >= self.record_depth && name == "SplmtryData" {
+            self.supplement_depth.get_or_insert(depth);
+        }
+        // Most tags are only a name, which needs no resolution.
+        let is_plain = name.len() == tag.len() && self.inherits_definition[depth - 1];
+        if is_plain && self.field_offset.is_some() && !is_supplementary {
+            self.inherits_definition[depth] = true;
+            let Record { xml, child_offsets, .. } = &mut self.record;
+            child_offsets.extend((depth == self.record_depth + 1).then_some(xml.len()));
+            xml.push('<');
+            xml.push_str(check_name(name)?);
+            xml.push('>');
+            return Ok(());
+        }
         let namespace = match self.reader.resolver().resolve_element(tag.name()) {
             (ResolveResult::Bound(namespace), _) => unescape(namespace.into_inner())?,
             _ => "".into(),
         };
         let definition = namespace.strip_prefix(NAMESPACE_PREFIX).unwrap_or_default();
-        // The schemas allow any content in supplementary data.
-        let is_supplementary = self.field_offset.is_some()
-            && self.path[self.path_lengths[self.record_depth - 1]..].contains("/SplmtryData/");
         ensure!(
             self.document_depth.is_none() || definition == self.definition || is_supplementary,
             "{name} has the namespace {namespace:?}, expected that of Document"
         );
-        let depth = self.path_lengths.len();
+        self.inherits_definition[depth] = self.document_depth.is_some()
+            && definition == self.definition
+            && tag.name().prefix().is_none();
         if self.field_offset.is_some() {
             let namespace = is_supplementary.then(|| namespace.into_owned());
             self.record
@@ -344,6 +367,7 @@ impl<R: Read + Seek> MessageReader<R> {
             bail!("XML does not allow the character {character:?}");
         }
         self.document_depth.take_if(|depth| *depth == self.path_lengths.len());
+        self.supplement_depth.take_if(|depth| *depth == self.path_lengths.len());
         self.has_closed_document |= self.path.ends_with("/Document");
         if !std::mem::take(&mut self.is_leaf) {
             self.check_no_text()?;
@@ -353,7 +377,10 @@ impl<R: Read + Seek> MessageReader<R> {
         }
         let parent_length = self.path_lengths.pop().context("an end tag has no start tag")?;
         if self.field_offset.is_some() {
-            self.record.xml.extend(["</", &self.path[parent_length + 1..], ">"]);
+            // The path has the slash.
+            self.record.xml.push('<');
+            self.record.xml.push_str(&self.path[parent_length..]);
+            self.record.xml.push('>');
         }
         self.path.truncate(parent_length);
         let depth = self.path_lengths.len().saturating_sub(self.record_depth);
@@ -363,6 +390,9 @@ impl<R: Read + Seek> MessageReader<R> {
 }
 
 fn count_line_ends(bytes: &[u8]) -> u64 {
+    if bytes.iter().all(|&byte| byte > b'\r') {
+        return 0;
+    }
     let is_line_end = |&index: &usize| {
         bytes[index] == b'\n' || (bytes[index] == b'\r' && bytes.get(index + 1) != Some(&b'\n'))
     };
