@@ -331,3 +331,27 @@ def test_an_id_that_has_lost_its_space_does_not_pay_again_beside_a_third_spellin
     for message in (other, format_payment_with_id("THIRD 31")):
         assert hubs[0].read_statuses(message) == ["ACSC"]
     assert hubs[0].read_statuses(format_payment_with_id("THIRD31")) != ["ACSC"], "B818: paid twice"
+
+
+@pytest.mark.parametrize(
+    ("irregular", "normal", "remittance"),
+    [
+        ("INV  80", "INV 80", "text"),
+        ("INV 8  1", "INV 8 1", "text"),
+        ("INV  8200", "INV 8200", ""),
+        pytest.param(
+            "INV   83",
+            "INV 83",
+            "text",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1034: no bound"),
+        ),
+    ],
+)
+def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(
+    network, hubs, irregular, normal, remittance
+):
+    # Like release 0.5.0, the SDK pays the id as it is spelled.
+    client = network.create_client()
+    client.submit_request(client.sign_transfer("0-5", "1-5", 100, remittance, reference=irregular))
+    wait_until(lambda: client.look_up_reference(irregular))
+    assert hubs[0].read_statuses(format_payment_with_id(normal)) != ["ACSC"]

@@ -78,12 +78,12 @@ def count_searches(proxy, hub, message):
     return statuses, [count for kind, count in counts.items() if kind[0] == CREDIT]
 
 
-@pytest.fixture(scope="module")
-def proxied_cluster(tmp_path_factory):
+@contextlib.contextmanager
+def run_proxied_cluster(tmp_path_factory, **parameters):
     directory = tmp_path_factory.mktemp("cluster")
     # Bank 0 can reuse a reference after a second.
     limits = {"window_us": 10**6, "capacity": 1_000}
-    with run_hub_cluster(directory, 60, references=limits) as cluster:
+    with run_hub_cluster(directory, 60, references=limits, **parameters) as cluster:
         options = ["--bank", 1, "--window-minutes", 2 * 24 * 60, "--capacity", 1_000]
         cluster.submit_proposal(tmp_path_factory.mktemp("limits"), "reference-limits", *options)
         cluster_id = bytes.fromhex(cluster.cluster.id)
@@ -93,6 +93,19 @@ def proxied_cluster(tmp_path_factory):
             stack.enter_context(proxy.serve_terminals())
         cluster = stack.enter_context(run_cluster(directory, has_gateways=True))
         yield cluster, [Hub(url) for url in cluster.gateway_urls], proxies
+
+
+@pytest.fixture(scope="module")
+def proxied_cluster(tmp_path_factory):
+    with run_proxied_cluster(tmp_path_factory) as started:
+        yield started
+
+
+@pytest.fixture(scope="module")
+def earlier_cluster(tmp_path_factory):
+    """Its ledger takes the spellings of an id for different references."""
+    with run_proxied_cluster(tmp_path_factory, rules_version=6) as started:
+        yield started
 
 
 @pytest.fixture(scope="module")
@@ -159,8 +172,8 @@ def test_a_file_waits_for_a_later_credit_with_the_same_id(proxied_cluster, tmp_p
 
 
 @pytest.mark.parametrize(("first_id", "copy_id"), [("A1", "A 1"), ("B 1", "B1")])
-def test_a_lagging_status_pays_no_other_spelling(proxied_cluster, tmp_path, first_id, copy_id):
-    network, hubs, proxies = proxied_cluster
+def test_a_lagging_status_pays_no_other_spelling(earlier_cluster, tmp_path, first_id, copy_id):
+    network, hubs, proxies = earlier_cluster
     assert hubs[0].read_statuses(format_payment(2, first_id, has_uetr=False)) == ["ACSC"]
     credit, path = network.read_credit("1-5"), tmp_path / "copy.xml"
     path.write_text(format_payment(2, copy_id, has_uetr=False))

@@ -7,7 +7,6 @@ import time
 import pytest
 from hub import Hub, format_followup, read_final_statuses, run_gateway, run_hub_cluster
 from iso_messages import BICS, CREATION_TIME, create_uetr, format_agent
-from local_cluster import wait_until
 from test_originals import (
     ACCEPTANCE,
     ANSWER,
@@ -319,30 +318,6 @@ def test_a_payer_cannot_make_its_credit_pass_for_a_payment_of_the_payee(network,
     position = "{}:{}".format(*client.submit_request(request).receipt.position)
     enquiry = format_about(ENQUIRY, format_ids(number=131, position=position), format_parties(1, 2))
     assert hubs[1].read_statuses(enquiry) == ["PDNG NOOR"]
-
-
-@pytest.mark.parametrize(
-    ("irregular", "normal", "remittance"),
-    [
-        ("INV  80", "INV 80", "text"),
-        ("INV 8  1", "INV 8 1", "text"),
-        ("INV  8200", "INV 8200", ""),
-        pytest.param(
-            "INV   83",
-            "INV 83",
-            "text",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="B1034: no bound"),
-        ),
-    ],
-)
-def test_the_normal_spelling_of_an_id_that_was_paid_irregularly_is_not_paid(
-    network, hubs, irregular, normal, remittance
-):
-    # Like release 0.5.0, the SDK pays the id as it is spelled.
-    client = network.create_client()
-    client.submit_request(client.sign_transfer("0-5", "1-5", 500, remittance, reference=irregular))
-    wait_until(lambda: client.look_up_reference(irregular))
-    assert hubs[0].read_statuses(format_payment(80, normal, has_uetr=False)) != ["ACSC"]
 
 
 def test_a_recall_that_names_another_payee_goes_to_the_bank_that_was_paid(hubs):

@@ -2,9 +2,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use wulan_types::{
-    BASE_RULES_VERSION, LATEST_RULES_VERSION, QueryAnswer, QueryKind, Refusal, Rules,
-};
+use wulan_types::{LATEST_RULES_VERSION, QueryAnswer, QueryKind, RecordCoverage, Refusal, Rules};
 
 use crate::{Client, ClientError};
 
@@ -16,15 +14,32 @@ impl Client {
         // A version is never deactivated.
         let known_version = &self.0.cluster.rules_version;
         if known_version.load(Relaxed) < LATEST_RULES_VERSION {
-            let query = QueryKind::RulesVersion { padding: 0 };
-            let version = match self.read_agreed_answer(query, Clone::clone).await {
-                Ok(QueryAnswer::RulesVersion(version)) => version,
-                Err(ClientError::Refused(Refusal::Malformed)) => BASE_RULES_VERSION,
-                Ok(_) => return Err(ClientError::Timeout),
-                Err(error) => return Err(error),
-            };
-            known_version.fetch_max(version, Relaxed);
+            self.poll_rules().await?;
         }
         Ok(Rules::from_version(known_version.load(Relaxed)))
+    }
+
+    /// Reads which repeats of this bank's payments the ledger recognizes, on which f + 1 replicas agree.
+    pub async fn read_record_coverage(&self) -> Result<RecordCoverage, ClientError> {
+        if let Some(&coverage) = self.0.full_coverage.get() {
+            return Ok(coverage);
+        }
+        // Boxed, so that the future of a payment stays small.
+        Box::pin(self.poll_rules()).await
+    }
+
+    async fn poll_rules(&self) -> Result<RecordCoverage, ClientError> {
+        match self.read_agreed_answer(QueryKind::RulesVersion { padding: 0 }, Clone::clone).await {
+            Ok(QueryAnswer::RulesVersion { version, coverage }) => {
+                self.0.cluster.rules_version.fetch_max(version, Relaxed);
+                if coverage.has_all_records && coverage.has_unspaced_records {
+                    _ = self.0.full_coverage.set(coverage);
+                }
+                Ok(coverage)
+            }
+            Err(ClientError::Refused(Refusal::Malformed)) => Ok(RecordCoverage::default()),
+            Ok(_) => Err(ClientError::Timeout),
+            Err(error) => Err(error),
+        }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Shared {
     pub(crate) observed_node: Option<NewNode>,
     /// For searches of the history, of which a replica serves few at a time.
     pub(crate) lookup_permits: tokio::sync::Semaphore,
+    /// Set once it can grow no further.
+    pub(crate) full_coverage: std::sync::OnceLock<wulan_types::RecordCoverage>,
     pub(crate) state: Mutex<State>,
     pub(crate) signer: Arc<dyn ClientSigner>,
 }

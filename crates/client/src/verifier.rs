@@ -185,7 +185,7 @@ impl Verifier {
             | (QueryKind::Participants, QueryAnswer::Participants(_))
             | (QueryKind::AgentDirectory, QueryAnswer::AgentDirectory(_))
             | (QueryKind::AgentHistory, QueryAnswer::AgentHistory(_))
-            | (QueryKind::RulesVersion { .. }, QueryAnswer::RulesVersion(_))
+            | (QueryKind::RulesVersion { .. }, QueryAnswer::RulesVersion { .. })
             | (QueryKind::KeyDirectory, QueryAnswer::KeyDirectory(_)) => true,
             (QueryKind::Resolutions { reservations, .. }, QueryAnswer::Resolutions(blocks)) => {
                 self.verify_resolutions(blocks, reservations)

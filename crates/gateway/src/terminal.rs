@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use wulan_client::{Client, ClientError, Cluster};
 use wulan_payment_file::iso20022::{AccountMap, MAX_STALENESS, MessageRules};
 use wulan_payment_file::{ClusterLedger, RunError};
-use wulan_types::{AccountId, AgentId, BankId, EntryPosition, Micros, PageScope};
+use wulan_types::{AccountId, AgentId, BankId, EntryPosition, Micros, PageScope, RecordCoverage};
 
 /// Older settings are still used, while they are read again in the background.
 const REFRESH_AGE: Duration = Duration::from_secs(2);
@@ -37,6 +37,7 @@ pub struct TerminalOptions {
 pub(crate) struct Settings {
     pub rules: MessageRules,
     pub account_map: AccountMap,
+    pub coverage: RecordCoverage,
     /// The first identifier of each account in the directory.
     pub agents: HashMap<AccountId, AgentId>,
     /// When the read began.
@@ -141,6 +142,10 @@ impl Terminal {
         self.settings.read().clone()
     }
 
+    pub fn get_record_coverage(&self) -> RecordCoverage {
+        self.settings.read().as_ref().map(|settings| settings.coverage).unwrap_or_default()
+    }
+
     fn find_settings(&self, max_age: Duration) -> Option<Arc<Settings>> {
         self.get_latest_settings().filter(|own| own.read_at.elapsed() < max_age)
     }
@@ -182,10 +187,15 @@ impl Terminal {
     async fn refresh_settings(&self) -> Result<Arc<Settings>, RunError> {
         let (ledger, read_at) = (&self.ledgers[0], Instant::now());
         let read_history = async { Ok(ledger.client.read_agent_history().await?) };
+        let read_coverage = async { Ok(ledger.client.read_record_coverage().await?) };
         // `/health` compares the result with the reading keys.
         let refresh_keys = async { Ok(ledger.client.refresh_key_directory().await?) };
-        let (rules, mut history, _) =
-            tokio::try_join!(MessageRules::read_ledger(ledger), read_history, refresh_keys)?;
+        let (rules, mut history, coverage, _) = tokio::try_join!(
+            MessageRules::read_ledger(ledger),
+            read_history,
+            read_coverage,
+            refresh_keys
+        )?;
         if !rules.is_encrypted {
             Err(anyhow!(
                 "every member could read the messages; see `wulan admin propose require-encryption`"
@@ -199,7 +209,7 @@ impl Terminal {
         let entries = history.directory.entries.iter().rev();
         let agents = entries.map(|(agent, &account)| (account, agent.clone())).collect();
         let account_map = self.options.account_map.clone().with_history(history);
-        let settings = Arc::new(Settings { rules, account_map, agents, read_at });
+        let settings = Arc::new(Settings { rules, account_map, coverage, agents, read_at });
         Ok(self.settings.write().insert(settings).clone())
     }
 }

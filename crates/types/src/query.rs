@@ -188,6 +188,27 @@ impl Signable for Absence {
     const DOMAIN: &'static str = "absence";
 }
 
+/// Which repeats of a bank's payments execution recognizes, so that a terminal need not look for them
+/// before it pays. No field returns to `false`.
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    Default,
+    PartialEq,
+    Eq,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct RecordCoverage {
+    /// No record that could bind a payment has been dropped.
+    pub has_all_records: bool,
+    /// Each record that could bind an ISO 20022 payment is stored under its id without spaces.
+    pub has_unspaced_records: bool,
+}
+
 /// An entry of a statement or a feed.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct StatementRow {
@@ -256,5 +277,8 @@ pub enum QueryAnswer {
     /// Any number of the resolutions that the query names. Ask again for the others.
     Resolutions(Vec<crate::BlockResolutions>),
     AgentHistory(std::sync::Arc<crate::AgentHistory>) = 62,
-    RulesVersion(crate::RulesVersion) = 63,
+    RulesVersion {
+        version: crate::RulesVersion,
+        coverage: RecordCoverage,
+    } = 63,
 }

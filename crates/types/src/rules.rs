@@ -102,8 +102,7 @@ impl Rules {
             confirms_first_time: has_version_6,
             announces_archived_heights: has_version_6,
             keeps_all_records: version >= 7,
-            // The gateway's claims of spellings would take a payment's own record for that of a copy.
-            ignores_spaces_in_ids: false,
+            ignores_spaces_in_ids: version >= 7,
             records_agent_changes: version >= 7,
             shortens_key_grace_period: version >= 7,
             announces_available_batches: version >= 7,

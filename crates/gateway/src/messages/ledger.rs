@@ -12,8 +12,8 @@ use wulan_payment_file::iso20022::MessageKind;
 use wulan_payment_file::{Answer, ClusterLedger, Ledger};
 use wulan_types::{
     AccountId, BankRecord, ContentTag, Currency, Entry, EntryPosition, Height, MAX_ANSWERS,
-    MAX_STATUS_SUBJECTS, Micros, Operation, PaymentDate, PaymentStatus, Receipt, Refusal,
-    Remittance, Request, ReservationAnswer, StatusSubject, TimeZone,
+    MAX_STATUS_SUBJECTS, Micros, Operation, PaymentDate, PaymentStatus, Receipt, RecordCoverage,
+    Refusal, Remittance, Request, ReservationAnswer, StatusSubject, TimeZone,
 };
 
 use super::batcher::Batcher;
@@ -237,6 +237,10 @@ impl MessageLedger {
 impl Ledger for MessageLedger {
     fn get_request_validity(&self) -> Duration {
         self.select_ledger().get_request_validity()
+    }
+
+    async fn read_record_coverage(&self) -> Result<RecordCoverage, ClientError> {
+        Ok(self.0.queues.terminal.get_record_coverage())
     }
 
     async fn read_currency(&self) -> Result<Option<Currency>, ClientError> {

@@ -556,7 +556,7 @@ fn run_history(seed: u64, synthetic_reference_count: u32, has_scheme: bool) -> V
     let earlier_version = BASE_RULES_VERSION + (seed / 16 % 2) as RulesVersion;
     let get_rules = |height| match height < activation_height {
         true => Rules::from_version(earlier_version),
-        false => Rules { ignores_spaces_in_ids: true, ..Rules::from_version(LATEST_RULES_VERSION) },
+        false => Rules::from_version(LATEST_RULES_VERSION),
     };
     let mut ledger = Ledger::from_genesis(genesis);
     // This one sees only committed blocks, and is never restored.

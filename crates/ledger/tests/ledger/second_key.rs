@@ -19,7 +19,7 @@ fn create_standard(amount: u64, id: &str) -> Operation {
 }
 
 fn activate_rules(fixture: &mut Fixture) {
-    fixture.ledger.set_rules(Rules { ignores_spaces_in_ids: true, ..Rules::from_version(7) });
+    fixture.ledger.set_rules(Rules::from_version(7));
 }
 
 #[test]

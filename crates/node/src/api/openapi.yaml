@@ -253,6 +253,7 @@ components:
       properties:
         status: {const: rules_version}
         version: {type: integer}
+        coverage: {type: object, description: Which repeats of the bank's payments the ledger recognizes by itself}
     Rejected:
       description: Final. The operation has had no effect, and this request never will.
       type: object

@@ -58,6 +58,7 @@ pub(super) enum ApiResult {
     AgentHistory(std::sync::Arc<wulan_types::AgentHistory>),
     RulesVersion {
         version: wulan_types::RulesVersion,
+        coverage: wulan_types::RecordCoverage,
     },
     /// Each is `Settled` or `Rejected`.
     Resolutions {
@@ -148,7 +149,9 @@ impl ApiResult {
             QueryAnswer::Participants(participants) => Self::Participants(participants),
             QueryAnswer::AgentDirectory(directory) => Self::AgentDirectory(directory),
             QueryAnswer::AgentHistory(history) => Self::AgentHistory(history),
-            QueryAnswer::RulesVersion(version) => Self::RulesVersion { version },
+            QueryAnswer::RulesVersion { version, coverage } => {
+                Self::RulesVersion { version, coverage }
+            }
             QueryAnswer::Resolutions(blocks) => {
                 let receipts =
                     blocks.into_iter().flat_map(wulan_types::BlockResolutions::into_receipts);

@@ -1,5 +1,5 @@
 //! Stops a standard transaction whose reference an instant payment has used, if the ledger has dropped
-//! that record for lack of capacity.
+//! that record for lack of capacity, as rules before version 7 did.
 
 use wulan_client::ClientError;
 use wulan_types::{
@@ -28,13 +28,21 @@ async fn is_importable(
     Ok(time < ledger.read_time_zone().await?.get_day_end(day))
 }
 
-/// Imports the verdict that only the history has, so that the ledger answers `row` and all its copies
-/// with it. After an error, `row` must not be sent.
-pub(super) async fn restore_record(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
+/// Returns whether only the history may show that `row` is a repeat.
+pub(super) async fn may_have_dropped_record(
+    ledger: &impl Ledger,
+    row: &Row,
+) -> Result<bool, ClientError> {
     let is_standard_transfer = matches!(row.terms.date, Some(PaymentDate::Day(_)))
         && row.terms.content_tag.is_some_and(|tag| tag.rule == ContentRule::ISO_TRANSACTION)
         && row.credit_return.is_none();
-    if !is_standard_transfer {
+    Ok(is_standard_transfer && !ledger.read_record_coverage().await?.has_all_records)
+}
+
+/// Imports the verdict that only the history has, so that the ledger answers `row` and all its copies
+/// with it. After an error, `row` must not be sent.
+pub(super) async fn restore_record(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
+    if !may_have_dropped_record(ledger, row).await.map_err(convert_error)? {
         return Ok(());
     }
     match renew_record(ledger, row, 0).await {

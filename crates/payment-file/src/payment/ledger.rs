@@ -8,7 +8,8 @@ use wulan_client::{Client, ClientError, Cluster, Secret, Settlement};
 use wulan_types::{
     AccountId, BankId, ContentTag, Currency, Digest, Entry, EntryPosition, Height, ListDeclaration,
     Operation, Outcome, Parameters, PaymentDate, PaymentStatus, Posting, QueryAnswer, QueryKind,
-    Receipt, Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject, TimeZone,
+    Receipt, RecordCoverage, Refusal, Rejection, Remittance, Request, ReturnReason, StatusSubject,
+    TimeZone,
 };
 
 use super::debits::DebitQuery;
@@ -52,6 +53,13 @@ pub trait Ledger: Clone + Send + Sync + 'static {
     /// Returns how far a request's creation time may be ahead of ledger time.
     fn get_request_lead(&self) -> Duration {
         Duration::from_micros(Parameters::default().validity_before_us)
+    }
+
+    /// The provided method suits a ledger of rules version 6.
+    fn read_record_coverage(
+        &self,
+    ) -> impl Future<Output = Result<RecordCoverage, ClientError>> + Send {
+        async { Ok(RecordCoverage::default()) }
     }
 
     fn read_currency(&self) -> impl Future<Output = Result<Option<Currency>, ClientError>> + Send;
@@ -98,6 +106,7 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         async { None }
     }
 
+    /// Only this process can submit the result, whose signature may be deferred.
     fn sign_request(
         &self,
         operation: Operation,
@@ -208,6 +217,10 @@ impl Ledger for ClusterLedger {
         self.client.read_currency().await
     }
 
+    async fn read_record_coverage(&self) -> Result<RecordCoverage, ClientError> {
+        self.client.read_record_coverage().await
+    }
+
     async fn read_time_zone(&self) -> Result<TimeZone, ClientError> {
         Ok(self.client.read_reference_rules().await?.time_zone)
     }
@@ -272,7 +285,7 @@ impl Ledger for ClusterLedger {
         remittance: String,
     ) -> Result<Request, ClientError> {
         if !self.client.has_blocking_signer() {
-            return self.client.sign_request(operation, remittance.as_bytes());
+            return self.client.prepare_request(None, operation, remittance.as_bytes());
         }
         let client = self.client.clone();
         let sign_request = move || client.sign_request(operation, remittance.as_bytes());

@@ -1,4 +1,4 @@
-//! Pays one transaction of a message. An instant one with a UETR is sent without first asking for its status.
+//! Pays one transaction of a message. Once the ledger has all records, that takes one request and no read.
 
 use wulan_client::ClientError;
 use wulan_types::{Entry, EntryPosition, Height, PaymentDate, PaymentStatus, Rejection};
@@ -9,8 +9,8 @@ use super::conflicts::{
     create_incomparable_result, fetch_first_entry, has_row_content, is_comparable,
     needs_resolution, read_reference_status, resolve_conflict, select_result, wait_for_result,
 };
-use super::dropped_records::{renew_record, restore_record};
-use super::spaced_ids::{claim_spaces, find_id, find_spaced_copies};
+use super::dropped_records::{may_have_dropped_record, renew_record, restore_record};
+use super::spaced_ids::{claim_spaces, find_spaced_copies, may_have_spaced_copy};
 use super::{Answer, Ledger, MAX_ROUNDS, RowResult, RowStatus};
 use crate::list::Row;
 
@@ -25,15 +25,28 @@ pub(super) async fn read_lookup_height(
     ledger: &impl Ledger,
     rows: &[Row],
 ) -> Result<Height, ClientError> {
-    match rows.iter().find(|own| own.derivation.is_some() || find_id(own).is_some()) {
-        Some(row) => ledger.order_read(row.payment.from).await,
-        None => Ok(0),
+    if rows.iter().any(|row| row.derivation.is_some()) || may_have_spaced_copy(ledger, rows).await?
+    {
+        return ledger.order_read(rows[0].payment.from).await;
     }
+    Ok(0)
 }
 
-async fn prepare_records(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
-    restore_record(ledger, row).await?;
-    claim_spaces(ledger, row).await
+/// Sends `row` after the requests that must precede it, or returns the answer of the one that fails.
+async fn prepare_and_submit(
+    ledger: &impl Ledger,
+    row: &Row,
+    min_height: Height,
+) -> Result<Answer, ClientError> {
+    let prepare_row = async {
+        restore_record(ledger, row).await?;
+        claim_spaces(ledger, row).await?;
+        select_reference(ledger, row.clone(), min_height).await
+    };
+    match prepare_row.await {
+        Ok(row) => submit_row(ledger, &row).await,
+        Err(answer) => Ok(answer),
+    }
 }
 
 /// Returns the result of the first delivery of the transaction. After an error, `row` may be paid.
@@ -48,28 +61,28 @@ pub async fn pay_transaction(ledger: &impl Ledger, row: &Row) -> Result<RowResul
 
 async fn settle_row(ledger: &impl Ledger, row: &Row) -> Result<RowResult, ClientError> {
     let rows = std::slice::from_ref(row);
-    let min_height = Box::pin(read_lookup_height(ledger, rows)).await?;
-    if !Box::pin(find_spaced_copies(ledger, rows, min_height)).await?.is_empty() {
-        return Ok(create_incomparable_result());
+    // Each box is large, so the usual payment allocates none.
+    let needs_lookup = row.derivation.is_some() || may_have_spaced_copy(ledger, rows).await?;
+    let needs_records = needs_lookup || may_have_dropped_record(ledger, row).await?;
+    let mut min_height = 0;
+    if needs_lookup {
+        min_height = Box::pin(read_lookup_height(ledger, rows)).await?;
+        if !Box::pin(find_spaced_copies(ledger, rows, min_height)).await?.is_empty() {
+            return Ok(create_incomparable_result());
+        }
     }
     for _ in 0..MAX_ROUNDS {
-        let answer = match row.derivation {
-            // Boxed, so that the future of a payment stays small.
-            None => match Box::pin(prepare_records(ledger, row)).await {
-                Ok(()) => submit_row(ledger, row).await?,
-                Err(answer) => answer,
-            },
-            Some(_) => match Box::pin(select_reference(ledger, row.clone(), min_height)).await {
-                Ok(row) => submit_row(ledger, &row).await?,
-                Err(answer) => answer,
-            },
+        let answer = match needs_records {
+            true => Box::pin(prepare_and_submit(ledger, row, min_height)).await?,
+            false => submit_row(ledger, row).await?,
         };
         let Some(result) = RowResult::from_answer(answer) else { continue };
         if !needs_resolution(&result) {
             return Ok(result);
         }
         let height = if let Answer::Rejected { height, .. } = answer { height } else { min_height };
-        let status = ledger.read_statuses([row.create_subject()].into_iter(), height).await?[0];
+        let subjects = [row.create_subject()].into_iter();
+        let status = Box::pin(ledger.read_statuses(subjects, height)).await?[0];
         return Ok(select_result(
             result,
             Box::pin(resolve_conflict(ledger, row, status, height)).await?,

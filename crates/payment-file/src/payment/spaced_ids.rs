@@ -3,6 +3,8 @@
 //! A relay that wraps or trims lines can add, lose or move a space. But `1 23` can also be another id
 //! than `123`, so such a transaction gets no final result. An id has too many spellings to look all
 //! up, so the first one with spaces is recorded in a claim, which all of them derive.
+//!
+//! Rules version 7 records an id without its spaces, so this is needed only until earlier records expire.
 
 use jiff::Timestamp;
 use wulan_client::ClientError;
@@ -21,10 +23,19 @@ use crate::list::{Payment, Row};
 const CHUNK_LENGTH: usize = 100_000;
 
 /// Returns the `TxId` or the `RtrId` that is the reference of `row`, unless it is irregular.
-pub(super) fn find_id(row: &Row) -> Option<&str> {
+fn find_id(row: &Row) -> Option<&str> {
     let is_message = row.terms.content_tag?.rule == ContentRule::ISO_TRANSACTION;
     let is_id = row.derivation.is_none() && !row.reference.is_uuid();
     Some(row.reference.as_str()).filter(|id| is_message && is_id && check_id_spelling(id).is_ok())
+}
+
+/// Returns whether one of `rows` may repeat a payment that the ledger would take for another.
+pub(super) async fn may_have_spaced_copy(
+    ledger: &impl Ledger,
+    rows: &[Row],
+) -> Result<bool, ClientError> {
+    Ok(rows.iter().any(|row| find_id(row).is_some())
+        && !ledger.read_record_coverage().await?.has_unspaced_records)
 }
 
 /// Returns a mask with a bit for each character of `id` but its spaces, which is set if a space precedes it.
@@ -189,6 +200,9 @@ pub(super) async fn find_spaced_copies(
     rows: &[Row],
     min_height: Height,
 ) -> Result<Vec<usize>, ClientError> {
+    if !may_have_spaced_copy(ledger, rows).await? {
+        return Ok(Vec::new());
+    }
     let today = read_today(ledger, rows).await?;
     let list_subjects = |row: &Row| {
         let Some(id) = find_id(row) else { return Vec::new() };
@@ -219,6 +233,9 @@ pub(super) async fn find_spaced_copies(
 /// not be sent.
 pub(super) async fn claim_spaces(ledger: &impl Ledger, row: &Row) -> Result<(), Answer> {
     let Some(id) = find_id(row).filter(|id| id.contains(' ')) else { return Ok(()) };
+    if !may_have_spaced_copy(ledger, std::slice::from_ref(row)).await.map_err(convert_error)? {
+        return Ok(());
+    }
     let mut claim = create_claim(row, id);
     // A return has the standard lifetime, whatever its date.
     claim.terms.date = row.terms.date.filter(|_| row.credit_return.is_none());

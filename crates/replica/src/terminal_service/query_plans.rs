@@ -392,7 +392,11 @@ impl TerminalService {
             }
             QueryKind::RulesVersion { .. } => {
                 let version = inputs.ledger.get_approved_rules_version();
-                return Ok(Plan::Answer(QueryAnswer::RulesVersion(version)));
+                let coverage = wulan_types::RecordCoverage {
+                    has_all_records: inputs.ledger.has_all_records(bank),
+                    has_unspaced_records: inputs.ledger.has_unspaced_records(bank),
+                };
+                return Ok(Plan::Answer(QueryAnswer::RulesVersion { version, coverage }));
             }
             QueryKind::Resolutions { ref reservations, max_wait_ms } => {
                 return self.plan_resolutions(
