@@ -1,7 +1,6 @@
 //! The port's thread. It distributes the core's replies, and serves the UDP socket, where a request
 //! and its receipt need no TCP acks.
 
-use std::collections::VecDeque;
 use std::io;
 use std::net::{SocketAddr, UdpSocket};
 use std::sync::Arc;
@@ -9,12 +8,14 @@ use std::time::Duration;
 
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use wulan_network::client_datagram::{
-    MAX_DATAGRAM_BYTES, TerminalDatagram, bind_socket, create_reset, parse_session_id,
+    TerminalDatagram, bind_socket, create_reset, parse_session_id,
 };
 use wulan_replica::PortMonitor;
 use wulan_types::{ClientMessage, MILLISECOND, Micros, RateLimiter, SECOND, compute_cost};
 
+use super::datagram_socket::{GROUP_LENGTH, ReceiveBuffers, SendQueue};
 use super::registry::SessionRegistry;
+use super::reply_pacer::ReplyPacer;
 use crate::clock::Clock;
 
 /// The kernel grants at most `net.core.rmem_max` and `net.core.wmem_max`.
@@ -23,21 +24,13 @@ const SOCKET_BUFFER_BYTES: usize = 16 * 1024 * 1024;
 const BUFFERED_DATAGRAM_BYTES: usize = 2_304;
 /// A pause fills this fraction of the buffer, so a rate that rises by this factor loses nothing.
 const BUFFER_SHARE_DIVISOR: usize = 6;
-/// Receiving and sending alternate after this many datagrams.
-const GROUP_LENGTH: u64 = 64;
-/// The receipts of a large block would otherwise overflow the interface's queue, which is usually
-/// 1,000 packets long and also carries the links.
-const MAX_BURST_COUNT: u64 = 512;
-const MIN_REPLIES_PER_S: u64 = 10_000;
+const MAX_RESET_BURST_COUNT: u64 = 512;
 const MAX_RESETS_PER_S: u64 = 10_000;
 
 pub(super) struct DatagramPort {
     socket: UdpSocket,
-    replies_per_s: u64,
-    reply_limiter: RateLimiter,
+    pacer: ReplyPacer,
     reset_limiter: RateLimiter,
-    /// The datagrams for which the send buffer had no space.
-    unsent: VecDeque<(Vec<u8>, SocketAddr)>,
     /// How many datagrams may arrive during a pause.
     max_paused_count: u64,
     paused_until: Micros,
@@ -48,18 +41,18 @@ pub(super) struct DatagramPort {
 
 /// Runs for the lifetime of the process.
 pub(super) fn run_port(sessions: Arc<SessionRegistry>, mut port: Option<DatagramPort>) {
-    let clock = Clock::new();
+    let (clock, mut buffers, mut unsent) = (Clock::new(), ReceiveBuffers::new(), SendQueue::new());
     loop {
         let replies = sessions.replies.take_groups().into_iter().flatten();
         replies.for_each(|reply| sessions.deliver_reply(reply));
         if let Some(port) = &mut port {
-            port.receive_datagrams(&sessions, clock.get_time());
-            port.send_replies(&sessions, clock.get_time());
+            port.receive_datagrams(&sessions, &mut buffers, clock.get_time());
+            port.send_replies(&sessions, &mut unsent, clock.get_time());
         }
         sessions.replies.wait_for_reply(|wakeup, has_datagrams| {
-            let (socket, timeout) = port
-                .as_ref()
-                .map_or((None, None), |port| port.plan_wait(clock.get_time(), has_datagrams));
+            let (socket, timeout) = port.as_ref().map_or((None, None), |port| {
+                port.plan_wait(clock.get_time(), &unsent, has_datagrams)
+            });
             let mut descriptors = vec![PollFd::from_borrowed_fd(wakeup, PollFlags::IN)];
             descriptors.extend(socket.map(|socket| PollFd::new(socket, PollFlags::IN)));
             let timeout =
@@ -75,16 +68,12 @@ impl DatagramPort {
     pub fn bind_address(address: SocketAddr, max_packets_per_s: u32) -> io::Result<Self> {
         let socket = bind_socket(address, SOCKET_BUFFER_BYTES)?;
         let buffer_bytes = rustix::net::sockopt::socket_recv_buffer_size(&socket)?;
-        // Half of the port's packets are replies, so this is 1.5 times their highest mean rate.
-        let replies_per_s = (u64::from(max_packets_per_s) * 3 / 4).max(MIN_REPLIES_PER_S);
         Ok(Self {
             socket,
-            replies_per_s,
-            reply_limiter: RateLimiter::new(MAX_BURST_COUNT * SECOND / replies_per_s),
-            reset_limiter: RateLimiter::new(MAX_BURST_COUNT * SECOND / MAX_RESETS_PER_S),
+            pacer: ReplyPacer::new(max_packets_per_s),
+            reset_limiter: RateLimiter::new(MAX_RESET_BURST_COUNT * SECOND / MAX_RESETS_PER_S),
             max_paused_count: (buffer_bytes / BUFFERED_DATAGRAM_BYTES / BUFFER_SHARE_DIVISOR)
                 as u64,
-            unsent: VecDeque::new(),
             paused_until: 0,
             drained_at: 0,
             received_count: 0,
@@ -92,29 +81,35 @@ impl DatagramPort {
     }
 
     /// Returns the socket unless reading pauses, and the timeout.
-    fn plan_wait(&self, now: Micros, has_replies: bool) -> (Option<&UdpSocket>, Option<Micros>) {
+    fn plan_wait(
+        &self,
+        now: Micros,
+        unsent: &SendQueue,
+        has_replies: bool,
+    ) -> (Option<&UdpSocket>, Option<Micros>) {
         let pause = self.paused_until.checked_sub(now).filter(|&pause| pause > 0);
-        let reply_delay = if self.can_send(now) { 0 } else { MILLISECOND };
+        let can_send = unsent.is_empty() && self.pacer.count_allowed_replies(now) >= GROUP_LENGTH;
+        let reply_delay = if can_send { 0 } else { MILLISECOND };
+        let has_replies = has_replies || !unsent.is_empty();
         let timeout = pause.into_iter().chain(has_replies.then_some(reply_delay)).min();
         (pause.is_none().then_some(&self.socket), timeout)
     }
 
-    fn receive_datagrams(&mut self, sessions: &SessionRegistry, now: Micros) {
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        for _ in 0..GROUP_LENGTH {
-            match self.socket.recv_from(&mut buffer) {
-                Ok((length, source)) => {
-                    self.received_count += 1;
-                    self.handle_datagram(sessions, now, &buffer[..length], source);
-                }
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
-                    return self.start_pause(now, sessions.get_max_pause().as_micros() as Micros);
-                }
-                // It reports an earlier datagram as undeliverable.
-                Err(_) => {}
-            }
+    fn receive_datagrams(
+        &mut self,
+        sessions: &SessionRegistry,
+        buffers: &mut ReceiveBuffers,
+        now: Micros,
+    ) {
+        let Ok(datagrams) = buffers.receive_group(&self.socket) else { return };
+        self.received_count += datagrams.len() as u64;
+        for &(datagram, source) in &datagrams {
+            self.handle_datagram(sessions, now, datagram, source);
         }
-        self.paused_until = 0;
+        match datagrams.len() {
+            GROUP_LENGTH => self.paused_until = 0,
+            _ => self.start_pause(now, sessions.get_max_pause().as_micros() as Micros),
+        }
     }
 
     fn start_pause(&mut self, now: Micros, max_pause: Micros) {
@@ -149,6 +144,7 @@ impl DatagramPort {
                 path.remove_request(&request.digest)
             }
             TerminalDatagram::Request(request, hedge_age) => {
+                self.pacer.record_request(now);
                 let message = ClientMessage::Request(request);
                 sessions.receive_message(
                     &session,
@@ -161,35 +157,21 @@ impl DatagramPort {
         Some(())
     }
 
-    fn can_send(&self, now: Micros) -> bool {
-        self.unsent.is_empty() && self.reply_limiter.is_ready(now)
-    }
-
-    fn flush_datagrams(&mut self) {
-        while let Some((datagram, address)) = self.unsent.front() {
-            match self.socket.send_to(datagram, address) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
-                _ => self.unsent.pop_front(),
-            };
+    /// Sends a group of queued replies in order. One that fits no datagram moves to its stream.
+    fn send_replies(&mut self, sessions: &SessionRegistry, unsent: &mut SendQueue, now: Micros) {
+        unsent.flush_datagrams(&self.socket);
+        if !unsent.is_empty() {
+            return;
         }
-    }
-
-    /// Sends queued replies in order. One that fits no datagram moves to its stream.
-    fn send_replies(&mut self, sessions: &SessionRegistry, now: Micros) {
-        self.flush_datagrams();
-        let mut sent_count = 0;
-        while sent_count < GROUP_LENGTH
-            && self.can_send(now)
-            && let Some(reply) = sessions.replies.pop_datagram()
-        {
-            sent_count += 1;
-            self.reply_limiter.charge_cost(now, compute_cost(1, self.replies_per_s));
+        let max_count = self.pacer.count_allowed_replies(now).min(GROUP_LENGTH);
+        let replies = sessions.replies.take_datagrams(max_count);
+        self.pacer.charge_replies(now, replies.len());
+        for reply in replies {
             let session_id = reply.session_id;
             match reply.seal_reply() {
-                Ok((datagrams, address)) => {
-                    self.unsent.extend(datagrams.into_iter().map(|datagram| (datagram, address)));
-                    self.flush_datagrams();
-                }
+                Ok((datagrams, address)) => datagrams
+                    .into_iter()
+                    .for_each(|datagram| unsent.push_datagram(datagram, address)),
                 Err(delivery) => {
                     if let Some((delivery, session)) =
                         delivery.zip(sessions.find_datagram_session(&session_id))
@@ -199,5 +181,6 @@ impl DatagramPort {
                 }
             }
         }
+        unsent.flush_datagrams(&self.socket);
     }
 }

@@ -3,9 +3,11 @@
 mod connection;
 mod datagram_path;
 mod datagram_port;
+mod datagram_socket;
 mod delivery;
 mod framing;
 mod registry;
+mod reply_pacer;
 mod reply_queue;
 mod session;
 mod table;

@@ -2,10 +2,10 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::os::fd::{AsFd, BorrowedFd};
-use std::os::unix::net::UnixDatagram;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use parking_lot::{Mutex, MutexGuard};
+use rustix::event::{EventfdFlags, eventfd};
 
 use super::delivery::Reply;
 
@@ -23,17 +23,14 @@ struct State<D> {
 /// `D` is a reply that will be a datagram.
 pub(super) struct ReplyQueue<D> {
     state: Mutex<State<D>>,
-    wakeup_sender: UnixDatagram,
-    wakeup_receiver: UnixDatagram,
+    wakeup: OwnedFd,
 }
 
 impl<D> ReplyQueue<D> {
     pub fn new() -> io::Result<Self> {
-        let (wakeup_sender, wakeup_receiver) = UnixDatagram::pair()?;
-        wakeup_sender.set_nonblocking(true)?;
-        wakeup_receiver.set_nonblocking(true)?;
+        let wakeup = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         let state = State { groups: Vec::new(), datagrams: VecDeque::new(), needs_wakeup: false };
-        Ok(Self { state: state.into(), wakeup_sender, wakeup_receiver })
+        Ok(Self { state: state.into(), wakeup })
     }
 
     /// Returns false if the queue is full.
@@ -60,7 +57,7 @@ impl<D> ReplyQueue<D> {
         if std::mem::take(&mut state.needs_wakeup) {
             drop(state);
             // It fails only if wake-ups are already queued.
-            self.wakeup_sender.send(&[0]).ok();
+            rustix::io::write(&self.wakeup, &1_u64.to_ne_bytes()).ok();
         }
     }
 
@@ -68,8 +65,9 @@ impl<D> ReplyQueue<D> {
         std::mem::take(&mut self.state.lock().groups)
     }
 
-    pub fn pop_datagram(&self) -> Option<D> {
-        self.state.lock().datagrams.pop_front()
+    pub fn take_datagrams(&self, max_count: usize) -> Vec<D> {
+        let datagrams = &mut self.state.lock().datagrams;
+        datagrams.drain(..max_count.min(datagrams.len())).collect()
     }
 
     /// Unless a group is queued, calls `wait` with a descriptor that the next reply makes readable,
@@ -82,8 +80,8 @@ impl<D> ReplyQueue<D> {
         state.needs_wakeup = true;
         let has_datagrams = !state.datagrams.is_empty();
         MutexGuard::unlocked(&mut state, || {
-            if wait(self.wakeup_receiver.as_fd(), has_datagrams) {
-                self.wakeup_receiver.recv(&mut [0]).ok();
+            if wait(self.wakeup.as_fd(), has_datagrams) {
+                rustix::io::read(&self.wakeup, &mut [0; size_of::<u64>()]).ok();
             }
         });
         state.needs_wakeup = false;
