@@ -1,6 +1,7 @@
 //! Runs the maintenance tasks of a store, one step at a time.
 
 use std::io;
+use std::path::Path;
 
 use parking_lot::MutexGuard;
 use wulan_types::{Height, Micros, SECOND};
@@ -90,7 +91,11 @@ impl Storage {
             layout.delete_numbered_files(&layout.get_states_directory(), watermark - 1)?;
             *pruned_watermark = watermark;
         }
-        self.sealer.lock().prune_history(&self.history, watermark)
+        let recycle_links = |directory: &Path| match self.can_grow() {
+            true => self.allocator.recycle_links(directory),
+            false => Ok(()),
+        };
+        self.sealer.lock().prune_history(&self.history, watermark, &recycle_links)
     }
 
     fn store_watermark(&self, watermark: Height) -> io::Result<()> {

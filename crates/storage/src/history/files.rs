@@ -30,6 +30,8 @@ pub(super) struct FilePair {
 /// Of [`SegmentFile::REQUIRED`], and then of the linked ranges that exist. An absent file has length 0.
 pub(super) type FileLengths = [u64; 3];
 
+pub(super) type LinkRecycler<'a> = dyn Fn(&Path) -> io::Result<()> + 'a;
+
 impl FilePair {
     /// Returns a key that sorts before the segments that start at `height` or later.
     pub fn create_segment_key(height: Height) -> Self {
@@ -128,19 +130,25 @@ impl FilePair {
 
     /// Needs no sync: files that return after a crash are deleted again.
     pub fn delete_files(&self, layout: &Layout) -> io::Result<()> {
+        self.recycle_files(layout, &|_| Ok(()))
+    }
+
+    /// Like [`Self::delete_files`]. `recycle_links` may first move files out of the links' directory.
+    pub fn recycle_files(&self, layout: &Layout, recycle_links: &LinkRecycler) -> io::Result<()> {
         let paths = SegmentFile::REQUIRED.map(|file| self.get_path(layout, file));
         ([self.get_damage_marker_path(layout)].iter().chain(&paths))
             .try_for_each(|path| allow_missing(layout.file_system.remove_file(path)).map(drop))?;
-        self.delete_links(layout)
+        self.delete_links(layout, recycle_links)
     }
 
-    pub fn delete_links(&self, layout: &Layout) -> io::Result<()> {
+    pub fn delete_links(&self, layout: &Layout, recycle_links: &LinkRecycler) -> io::Result<()> {
         let directory = self.get_link_directory(layout);
         if !layout.file_system.has_entry(&directory)? {
             return Ok(());
         }
         // Files that returned after a crash without their links would count as damaged.
         layout.file_system.sync_parent(&directory)?;
+        recycle_links(&directory)?;
         layout.file_system.remove_directory(&directory)
     }
 }

@@ -11,7 +11,7 @@ use super::catalog::{
 };
 use super::copies::BlockCopies;
 use super::error::ReadError;
-use super::files::{FilePair, delete_empty_directories};
+use super::files::{FilePair, LinkRecycler, delete_empty_directories};
 use super::links::{LinkPlan, Linker};
 use super::local::{History, ReaderCache};
 use super::logged_block::LoggedBatch;
@@ -106,7 +106,8 @@ impl Sealer {
                 self.pending_segments.remove(&segment.first_height);
             }
         }
-        self.delete_unused_files(history).map(|()| has_ended_segment || selected.is_some())
+        self.delete_unused_files(history, &|_| Ok(()))
+            .map(|()| has_ended_segment || selected.is_some())
     }
 
     fn release_sources(&mut self, history: &History, segment: Segment, sources: Vec<Source>) {
@@ -230,10 +231,15 @@ impl Sealer {
     }
 
     /// Deletes all that lies below `watermark`.
-    pub fn prune_history(&mut self, history: &History, watermark: Height) -> io::Result<()> {
+    pub fn prune_history(
+        &mut self,
+        history: &History,
+        watermark: Height,
+        recycle_links: &LinkRecycler,
+    ) -> io::Result<()> {
         // A fragment below the watermark may have been written since the previous call.
         self.unused_files.extend(history.catalog.lock().prune_heights(watermark));
-        self.delete_unused_files(history)?;
+        self.delete_unused_files(history, recycle_links)?;
         if watermark > self.pruned_watermark {
             self.pending_segments = self.pending_segments.split_off(&watermark);
             history.request_cache.prune_files(watermark)?;
@@ -243,11 +249,15 @@ impl Sealer {
         Ok(())
     }
 
-    fn delete_unused_files(&mut self, history: &History) -> io::Result<()> {
+    fn delete_unused_files(
+        &mut self,
+        history: &History,
+        recycle_links: &LinkRecycler,
+    ) -> io::Result<()> {
         while let Some(pair) = self.unused_files.last() {
             history.reader_cache.close_readers(|own| own == pair);
             self.linker.remove_fragment(*pair);
-            pair.delete_files(&history.layout)?;
+            pair.recycle_files(&history.layout, recycle_links)?;
             self.unused_files.pop();
         }
         history.skipped_batches.delete_unused_files(|| history.list_gaps())?;

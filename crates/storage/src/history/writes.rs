@@ -89,7 +89,7 @@ impl History {
         drop(catalog);
         // Those of the files that a repair has replaced. After a failure, they go with the pair.
         if !has_links {
-            pair.delete_links(&self.layout).ok();
+            pair.delete_links(&self.layout, &|_| Ok(())).ok();
         }
         // The old copy is deleted next, and may be the only one of its requests.
         if is_conversion && !self.verify_files(pair) {

@@ -1,7 +1,7 @@
 //! Prepares the next log file ahead of time, so that a rollover costs the log no metadata sync.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use parking_lot::Mutex;
 
@@ -12,6 +12,8 @@ use crate::layout::{Layout, LogFileId};
 
 /// Bounds the pruned files that wait for reuse. Pruning frees a snapshot interval's worth at once.
 const MAX_RECYCLED_BYTES: u64 = 4 << 30;
+/// Bounds that pool for the files of pruned segments, whose space an operator expects back.
+const MAX_PRUNED_FILE_COUNT: usize = 8;
 /// The length of a log file without frames, which distinguishes it from one truncated to 0 bytes.
 pub(super) const MIN_FILE_BYTES: u64 = 1;
 
@@ -126,7 +128,7 @@ impl Allocator {
                 if file >= first_file {
                     return Ok(());
                 }
-                self.recycle_file(file)?;
+                self.recycle_file(file, &self.layout.get_log_file_path(file))?;
             }
             if directory < self.layout.get_log_subdirectory(first_file) {
                 file_system.remove_directory(&directory)?;
@@ -135,10 +137,22 @@ impl Allocator {
         Ok(())
     }
 
-    fn recycle_file(&self, file_id: LogFileId) -> io::Result<()> {
-        let (file_system, path) =
-            (&self.layout.file_system, self.layout.get_log_file_path(file_id));
-        let metadata = file_system.get_metadata(&path)?;
+    /// Keeps the last links in the `directory` of a pruned segment for reuse. A sync of a new file
+    /// must also write its metadata.
+    pub fn recycle_links(&self, directory: &Path) -> io::Result<()> {
+        for (file_id, path) in self.layout.file_system.list_numbered_entries(directory)? {
+            // After the loss of a log, a later id may return, and with it the marker of these frames.
+            let is_past = self.get_active_file().is_some_and(|active_id| file_id < active_id);
+            if is_past && self.recycled_paths.lock().len() < MAX_PRUNED_FILE_COUNT {
+                self.recycle_file(file_id, &path)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn recycle_file(&self, file_id: LogFileId, path: &Path) -> io::Result<()> {
+        let file_system = &self.layout.file_system;
+        let metadata = file_system.get_metadata(path)?;
         // Overwriting a file with another link would destroy a segment or a backup.
         let is_reusable = metadata.length >= self.config.log_file_bytes && metadata.link_count == 1;
         let is_needed = (self.recycled_paths.lock().len() as u64) * self.config.log_file_bytes
@@ -148,12 +162,12 @@ impl Allocator {
         let move_file = || {
             self.layout
                 .create_parents(&recycled_path)
-                .and_then(|()| file_system.rename_file(&path, &recycled_path))
+                .and_then(|()| file_system.rename_file(path, &recycled_path))
         };
         if !is_reusable || !is_needed || move_file().is_err() {
-            return file_system.remove_file(&path);
+            return file_system.remove_file(path);
         }
-        file_system.sync_parent(&path)?;
+        file_system.sync_parent(path)?;
         self.recycled_paths.lock().push(recycled_path);
         Ok(())
     }

@@ -234,3 +234,24 @@ fn pruning_frees_the_linked_files() {
         assert_eq!(count_copies(directory.path(), batch.get_bytes()), copy_count, "{height}");
     }
 }
+
+#[test]
+fn log_reuses_the_files_of_pruned_segments_and_no_file_of_a_retained_one() {
+    let (chain, config) = (Chain::new(1_000), create_config(LOG_FILE_BYTES));
+    let (directory, mut harness) = create_history(&chain, &config);
+    wait_until(|| !directory.path().join("log/00000000/000000000000.log").exists());
+    let get_inode = |path: PathBuf| Some(path.metadata().ok()?.ino());
+    let links = find_segment_links(directory.path());
+    let pruned_inodes = Vec::from_iter(links.iter().take(3).cloned().flat_map(get_inode));
+    // An open file keeps its inode number from being reused.
+    let _files = Vec::from_iter(links.iter().flat_map(fs::File::open));
+    harness.store.raise_watermark(51);
+    wait_until(|| !links[0].parent().unwrap().exists());
+    (121..=170).for_each(|height| harness.append_blocks(&chain, height..=height));
+    let mut inodes = find_files(directory.path(), "log").into_iter().flat_map(get_inode);
+    assert!(inodes.any(|inode| pruned_inodes.contains(&inode)));
+    drop(harness);
+    let harness = Harness::open(directory.path(), &config);
+    assert!(!harness.recovered.is_damaged);
+    harness.assert_stored(&chain, 51..=170);
+}
