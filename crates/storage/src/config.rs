@@ -17,6 +17,9 @@ pub struct StorageConfig {
     pub scrub_period_s: u64,
     /// The size at which the log starts a new file, 4 KiB to 1 GiB.
     pub log_file_bytes: u64,
+    /// The most syncs of the log at once, 1 to 16. They overlap only if one takes over 2 ms, and then add
+    /// up to 500 syncs a second. Use 1 on a volume that is limited to under 2,000 IOPS.
+    pub max_concurrent_syncs: u64,
     /// A segment links its log files, with the votes in them, if that takes at most this much more space
     /// than a copy of its payloads. A higher value saves writes under a low load.
     pub max_link_overhead_percent: u64,
@@ -39,6 +42,7 @@ impl Default for StorageConfig {
         Self {
             scrub_period_s: 7 * DAY_S,
             log_file_bytes: 64 * MEBIBYTE,
+            max_concurrent_syncs: 4,
             max_link_overhead_percent: 5,
             reserve_bytes: None,
             direct_io: true,
@@ -53,6 +57,7 @@ impl StorageConfig {
         let limits = [
             // Recovery reads a whole log file into memory.
             ("log_file_bytes", self.log_file_bytes, 4096..=1024 * MEBIBYTE),
+            ("max_concurrent_syncs", self.max_concurrent_syncs, 1..=16),
             ("max_link_overhead_percent", self.max_link_overhead_percent, 0..=100_000),
             ("scrub_period_s", self.scrub_period_s, 1..=366 * DAY_S),
             ("reference_index_bytes", self.reference_index_bytes, 16 * MEBIBYTE..=1 << 50),

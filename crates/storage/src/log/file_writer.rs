@@ -69,9 +69,20 @@ impl LogFileWriter {
     /// Makes the written frames durable.
     pub fn sync_data(&mut self) -> io::Result<()> {
         self.file.sync_data()?;
+        self.record_sync(self.group.start_offset)
+    }
+
+    /// Notes that a sync has covered the frames before `offset`.
+    pub fn record_sync(&mut self, offset: u64) -> io::Result<()> {
         self.file_system.check_file_identity(&*self.file, &self.path)?;
-        self.group.synced_offset = self.group.start_offset;
+        self.group.synced_offset = offset;
         Ok(())
+    }
+
+    /// Opens the file for a sync on another thread. The kernel reports a failed write once to each
+    /// open file, so concurrent syncs must not share one.
+    pub fn open_for_sync(&self) -> io::Result<Box<dyn File>> {
+        self.file_system.open_file(&self.path, OpenMode::Write)
     }
 }
 

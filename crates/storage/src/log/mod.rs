@@ -4,6 +4,7 @@
 //! `writer` has no thread or clock. `threaded` drives it for the node, and `stepped` for the simulator.
 
 mod allocator;
+mod concurrent_syncs;
 mod file_chain;
 mod file_scan;
 mod file_writer;

@@ -20,6 +20,8 @@ pub(crate) enum Command {
     Checkpoint(SnapshotManifest, Sender<Checkpoint>),
     /// Writes the certificates that wait for a sync, since a reader needs their blocks.
     Publish,
+    /// Wakes the log thread, since a concurrent sync has ended.
+    Wake,
     Fail(io::Error),
     /// Syncs all earlier records, and is the last command.
     Stop,

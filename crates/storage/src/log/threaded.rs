@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use wulan_types::Record;
 
+use super::concurrent_syncs::{ConcurrentSyncs, StartedSync};
 use super::marker::MarkerFile;
 use super::queue::{Command, create_stopped_error};
 use super::throttle::Throttle;
@@ -54,7 +55,9 @@ impl Log {
             on_synced,
             synced_count: 0,
             write_started_at: Instant::now(),
+            sync_started_at: Instant::now(),
             idle_deadline: None,
+            syncs: ConcurrentSyncs::new(storage.config.max_concurrent_syncs as u32),
         };
         let thread = (thread::Builder::new().name("wulan-log".into()))
             .spawn(move || log_thread.run_thread(open_writer, commands, &stop_signal))?;
@@ -96,7 +99,9 @@ struct LogThread {
     on_synced: SyncCallback,
     synced_count: u64,
     write_started_at: Instant,
+    sync_started_at: Instant,
     idle_deadline: Option<Instant>,
+    syncs: ConcurrentSyncs,
 }
 
 impl LogThread {
@@ -127,9 +132,9 @@ impl LogThread {
         stop_signal: &Receiver<()>,
     ) -> io::Result<()> {
         let mut throttle = Throttle::new(self.storage.space.lock().status.max_backlog_bytes);
+        let mut sync_deadline = None;
         loop {
-            let timeout = self
-                .idle_deadline
+            let timeout = (sync_deadline.take().into_iter().chain(self.idle_deadline).min())
                 .map(|deadline| deadline.saturating_duration_since(Instant::now()));
             let first_command = match timeout {
                 Some(timeout) => commands.recv_timeout(timeout).ok(),
@@ -144,6 +149,10 @@ impl LogThread {
                 if is_last {
                     return Ok(());
                 }
+                while let Some(sync) = self.syncs.take_finished_sync()? {
+                    self.write_started_at = sync.write_started_at;
+                    writer.finish_sync(sync.target, self)?;
+                }
             }
             let now = Instant::now();
             let is_idle = self.idle_deadline.take_if(|deadline| now >= *deadline).is_some();
@@ -151,11 +160,23 @@ impl LogThread {
                 Some(SyncUrgency::Lazy) if !is_idle => {
                     _ = self.idle_deadline.get_or_insert(now + IDLE_DELAY)
                 }
-                Some(_) => writer.sync_group(self)?,
+                Some(_) => match self.syncs.find_start_time(now) {
+                    Some(time) if time <= now => self.start_sync(&mut writer)?,
+                    time => sync_deadline = time,
+                },
                 None if is_idle => writer.write_sync_point(self)?,
                 None => {}
             }
         }
+    }
+
+    fn start_sync(&mut self, writer: &mut LogWriter) -> io::Result<()> {
+        if !self.syncs.is_disk_slow() || writer.is_file_full() {
+            return writer.sync_group(self);
+        }
+        let (target, file) = writer.start_sync(self)?;
+        let sync = StartedSync { target, write_started_at: self.write_started_at };
+        self.syncs.start_sync(sync, file, self.storage.log_queue.clone())
     }
 
     fn wait_for_sealer(
@@ -171,7 +192,7 @@ impl LogThread {
                 return Ok(());
             }
             // The earlier records need not wait.
-            if writer.sync_urgency.is_some() {
+            if writer.sync_urgency.is_some() || !self.syncs.is_empty() {
                 writer.sync_group(self)?;
             }
             if stop_signal.recv_timeout(THROTTLE_INTERVAL) != Err(RecvTimeoutError::Timeout) {
@@ -184,6 +205,15 @@ impl LogThread {
 impl LogObserver for LogThread {
     fn on_write_started(&mut self) {
         self.write_started_at = Instant::now();
+    }
+
+    fn on_sync_started(&mut self) {
+        self.sync_started_at = Instant::now();
+    }
+
+    fn on_sync_ended(&mut self) -> io::Result<()> {
+        self.syncs.record_duration(self.sync_started_at.elapsed());
+        self.syncs.join_syncs()
     }
 
     fn on_synced(&mut self, record_count: u64) {

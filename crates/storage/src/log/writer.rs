@@ -13,6 +13,7 @@ use super::queue::Command;
 use super::records::encode_record;
 use super::tracker::{Checkpoint, Tracker};
 use crate::Storage;
+use crate::file_system::File;
 use crate::frame::FrameKind;
 use crate::history::CertifiedHeight;
 use crate::layout::Location;
@@ -26,6 +27,11 @@ pub(super) type LogOpener = Box<dyn FnOnce() -> io::Result<LogWriter> + Send>;
 /// What the writer tells its driver. A command may cause a write and a sync too.
 pub(super) trait LogObserver {
     fn on_write_started(&mut self) {}
+    fn on_sync_started(&mut self) {}
+    /// Follows the writer's own sync, which covers the concurrent ones. It must wait for them, and fail if one has.
+    fn on_sync_ended(&mut self) -> io::Result<()> {
+        Ok(())
+    }
     /// `record_count` records of this process are durable.
     fn on_synced(&mut self, record_count: u64);
     fn on_spare_requested(&mut self) {}
@@ -37,6 +43,13 @@ pub(super) enum SyncUrgency {
     /// They are certificates, which may wait for another record's sync.
     Lazy,
     Immediate,
+}
+
+/// What a sync that starts now makes durable.
+pub(super) struct SyncTarget {
+    record_count: u64,
+    end_location: Location,
+    progress: LogProgress,
 }
 
 pub(super) struct LogWriter {
@@ -98,6 +111,7 @@ impl LogWriter {
             }
             Command::Publish if self.certified_heights.is_empty() => Ok(()),
             Command::Publish => self.write_group(observer),
+            Command::Wake => Ok(()),
             Command::Fail(error) => Err(error),
             Command::Stop => {
                 self.sync_group(observer)?;
@@ -214,12 +228,11 @@ impl LogWriter {
         if successor.is_some() {
             self.active.group.push_frame(FrameKind::Seal, Bytes::new())?;
         }
-        self.write_group(observer)?;
+        let target = self.write_for_sync(observer)?;
+        observer.on_sync_started();
         self.active.sync_data()?;
-        (self.sync_urgency, self.needs_sync_point) = (None, true);
-        observer.on_synced(self.appended_count);
-        self.storage.history.set_synced_location(self.get_end_location());
-        *self.storage.log_queue.synced_progress.lock() = self.tracker.progress;
+        observer.on_sync_ended()?;
+        self.report_sync(target, observer);
         if let Some(successor) = successor {
             self.storage.allocator.set_active_file(successor.file_id);
             (self.active, self.is_spare_requested) = (successor, false);
@@ -228,22 +241,68 @@ impl LogWriter {
         Ok(())
     }
 
+    fn write_for_sync(&mut self, observer: &mut impl LogObserver) -> io::Result<SyncTarget> {
+        self.write_group(observer)?;
+        self.sync_urgency = None;
+        Ok(SyncTarget {
+            record_count: self.appended_count,
+            end_location: self.get_end_location(),
+            progress: self.tracker.progress,
+        })
+    }
+
+    fn report_sync(&mut self, target: SyncTarget, observer: &mut impl LogObserver) {
+        self.needs_sync_point = true;
+        observer.on_synced(target.record_count);
+        self.storage.history.set_synced_location(target.end_location);
+        *self.storage.log_queue.synced_progress.lock() = target.progress;
+    }
+
+    /// Only [`Self::sync_group`] continues in the next file.
+    pub fn is_file_full(&self) -> bool {
+        self.active.group.end_offset >= self.storage.config.log_file_bytes
+    }
+
+    /// Writes the appended records, and returns the file that the caller must sync.
+    pub fn start_sync(
+        &mut self,
+        observer: &mut impl LogObserver,
+    ) -> io::Result<(SyncTarget, Box<dyn File>)> {
+        self.request_spare(observer);
+        let file = self.active.open_for_sync()?;
+        Ok((self.write_for_sync(observer)?, file))
+    }
+
+    /// Reports the success of a sync from [`Self::start_sync`], after that of all earlier ones.
+    pub fn finish_sync(
+        &mut self,
+        target: SyncTarget,
+        observer: &mut impl LogObserver,
+    ) -> io::Result<()> {
+        self.active.record_sync(target.end_location.offset)?;
+        self.report_sync(target, observer);
+        Ok(())
+    }
+
+    fn request_spare(&mut self, observer: &mut impl LogObserver) {
+        let is_half_full = self.active.group.end_offset >= self.storage.config.log_file_bytes / 2;
+        if is_half_full && !std::mem::replace(&mut self.is_spare_requested, true) {
+            self.storage.allocator.request_spare(self.active.file_id + 1);
+            observer.on_spare_requested();
+        }
+    }
+
     /// Returns the next file if the active one is full. A late spare only lets it grow.
     fn take_successor(
         &mut self,
         observer: &mut impl LogObserver,
     ) -> io::Result<Option<LogFileWriter>> {
-        let (length, limit) = (self.active.group.end_offset, self.storage.config.log_file_bytes);
+        self.request_spare(observer);
         let allocator = &self.storage.allocator;
-        if length >= limit / 2 && !self.is_spare_requested {
-            self.is_spare_requested = true;
-            allocator.request_spare(self.active.file_id + 1);
-            observer.on_spare_requested();
-        }
-        if length >= 2 * limit {
+        if self.active.group.end_offset >= 2 * self.storage.config.log_file_bytes {
             allocator.prepare_spare()?;
         }
-        Ok((length >= limit).then(|| allocator.take_spare()).flatten())
+        Ok(self.is_file_full().then(|| allocator.take_spare()).flatten())
     }
 
     fn create_checkpoint(

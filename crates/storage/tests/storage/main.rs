@@ -5,6 +5,7 @@ mod archive;
 mod backlog;
 mod blocking_disk;
 mod chain;
+mod concurrent_syncs;
 mod crashes;
 mod damage;
 mod directory;

@@ -63,6 +63,7 @@ impl StorageSettings {
             scrub_period_s: self.scrub_period_s,
             direct_io: self.direct_io,
             marker_file: self.has_markers.then(|| MARKER_FILE.into()),
+            ..StorageConfig::default()
         }
     }
 }
