@@ -89,6 +89,8 @@ def test_start_on_a_full_disk_prunes_expired_segments_above_its_snapshot(tmp_pat
         for path in tmp_path.glob("**/genesis.json"):
             genesis = json.loads(path.read_text())
             genesis["parameters"]["snapshot_interval_us"] = 3_600_000_000
+            # Its segments were copies. A linked one takes no space beside its log (B6300).
+            genesis["parameters"]["rules_version"] = 6
             path.write_text(json.dumps(genesis))
         for member in cluster.members:
             cluster.erase_data(member)
