@@ -161,7 +161,8 @@ onset_s = 2
 duration_s = 3
 rate = [10, 20]
 rtt_ms = 100
-uplink = [{ replicas = [1], bandwidth_mbit = 5 }]
+queue_bytes = 9000
+uplink = [{ replicas = [1], bandwidth_mbit = 5, queue_bytes = 3000 }]
 link = [{ between = ["west", "east"], forward_delay_percent = 80, reverse_loss_percent = 2, loss_burst_ms = 30 }]
 fault = [{ kind = "crash", replicas = [3], at_s = 1 }]
 "#;
@@ -174,6 +175,7 @@ fn links_have_directions_and_members_have_uplinks() {
     assert_eq!((reverse.delay_us, reverse.loss_fraction), (20_000, 0.02));
     assert_eq!(reverse.loss_burst_us, 30_000);
     assert_eq!([0, 1].map(|id| scenario.phases[1].get_bandwidth_mbit(id)), [None, Some(5.0)]);
+    assert_eq!([0, 1].map(|id| scenario.phases[1].get_queue_bytes(id)), [Some(9_000), Some(3_000)]);
     let error = Scenario::parse_toml(&UNEQUAL_LINKS.replace("\"east\"]", "\"west\"]")).unwrap_err();
     assert!(format!("{error:#}").contains("have no direction"), "{error:#}");
 }

@@ -23,7 +23,7 @@ use super::usage::UsageMeter;
 use crate::byzantine::FaultSet;
 use crate::clock::sleep_until;
 use crate::records::{FaultRecord, Observations};
-use crate::scenario::{CpuShare, Fault, FaultKind};
+use crate::scenario::{CpuShare, Fault, FaultKind, combine_disk_faults};
 use crate::summary::convert_to_seconds;
 
 pub(super) const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
@@ -165,7 +165,12 @@ impl Supervisor {
         if is_down {
             self.kill_replica().await?;
         }
-        replace_json(&self.plan.get_link_file(self.replica_id), &self.create_link_conditions())?;
+        let mut conditions = serde_json::to_value(self.create_link_conditions())?;
+        let disk_conditions = combine_disk_faults(self.list_faults());
+        if disk_conditions != Default::default() {
+            conditions["disk"] = serde_json::to_value(disk_conditions)?;
+        }
+        replace_json(&self.plan.get_link_file(self.replica_id), &conditions)?;
         if self.plan.may_be_byzantine(self.replica_id) {
             let faults =
                 FaultSet::from_faults(self.list_faults(), self.desired_state.colluders.clone());

@@ -15,8 +15,8 @@ pub struct Fault {
     pub at_s: f64,
     /// By default the fault ends with its phase.
     pub for_s: Option<f64>,
-    /// Required for the `slow_` kinds other than `slow_host`. With it, `withhold_data` and
-    /// `withhold_acks` send this late what they would withhold.
+    /// Required for the `slow_` kinds other than `slow_host`, and for `stalled_disk`. With it,
+    /// `withhold_data` and `withhold_acks` send this late what they would withhold.
     pub delay_ms: Option<f64>,
     /// Present exactly for `lie_metrics`.
     pub strategy: Option<FalsificationStrategy>,
@@ -119,6 +119,8 @@ pub enum FaultKind {
     Corrupt,
     FloodValid,
     SlowHost,
+    SlowDisk,
+    StalledDisk,
     WithholdFullForms,
     SlowRounds,
     SkipAdmission,
@@ -138,6 +140,8 @@ impl FaultKind {
                 | Self::SlowLanes
                 | Self::SlowFastPath
                 | Self::SlowRounds
+                | Self::SlowDisk
+                | Self::StalledDisk
         )
     }
 
@@ -154,7 +158,15 @@ impl FaultKind {
     /// Returns whether the replica departs from the protocol, so that it needs the lying wrapper.
     pub fn is_byzantine(self) -> bool {
         !self.stops_process()
-            && !matches!(self, Self::Pause | Self::Isolate | Self::SlowHost | Self::ReplaceKeys)
+            && !matches!(
+                self,
+                Self::Pause
+                    | Self::Isolate
+                    | Self::SlowHost
+                    | Self::SlowDisk
+                    | Self::StalledDisk
+                    | Self::ReplaceKeys
+            )
     }
 }
 

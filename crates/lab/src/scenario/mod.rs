@@ -2,6 +2,7 @@
 //!
 //! Times are microseconds since the start of the first phase.
 
+mod disk;
 mod fault;
 mod options;
 mod validation;
@@ -14,6 +15,7 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
+pub use disk::combine_disk_faults;
 pub use fault::{
     AckAudience, CpuShare, FalsificationStrategy, Fault, FaultKind, FaultTargets, ScheduledFault,
     VictimChoice,

@@ -106,6 +106,9 @@ impl Scenario {
         for uplink in &phase.uplinks {
             check_range("bandwidth_mbit", uplink.bandwidth_mbit, BANDWIDTH_MBIT)?;
         }
+        for id in 0..self.replicas as ReplicaId {
+            check_range("queue_bytes", phase.get_queue_bytes(id), 0..=1 << 32)?;
+        }
         let mut site_pairs = BTreeSet::new();
         for link in &phase.links {
             let [left, right] = &link.between;
@@ -149,7 +152,7 @@ impl Scenario {
             } else {
                 !fault.kind.has_delay()
             },
-            "delay_ms is required for slow_leader, slow_votes, slow_lanes, slow_fast_path and slow_rounds, and otherwise valid only for withhold_data and withhold_acks"
+            "delay_ms is required for slow_leader, slow_votes, slow_lanes, slow_fast_path, slow_rounds, slow_disk and stalled_disk, and otherwise valid only for withhold_data and withhold_acks"
         );
         ensure!(
             fault.victims.is_none() || fault.kind == FaultKind::WithholdData,

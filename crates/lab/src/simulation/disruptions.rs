@@ -14,7 +14,7 @@ use super::traffic::Traffic;
 use super::world::World;
 use crate::byzantine::FaultSet;
 use crate::records::FaultRecord;
-use crate::scenario::{CpuShare, Fault, FaultKind, FaultTargets};
+use crate::scenario::{CpuShare, Fault, FaultKind, FaultTargets, combine_disk_faults};
 use crate::summary::convert_to_seconds;
 
 #[derive(Default)]
@@ -183,7 +183,11 @@ impl Disruptions {
             }
             let machine = &mut world.machines[target];
             match fault.kind {
-                FaultKind::Crash | FaultKind::SlowHost | FaultKind::ReplaceKeys => {}
+                FaultKind::Crash
+                | FaultKind::SlowHost
+                | FaultKind::SlowDisk
+                | FaultKind::StalledDisk
+                | FaultKind::ReplaceKeys => {}
                 FaultKind::Wipe | FaultKind::Rollback => {
                     world.restore_disk(target, self.states[index].copies.get(target))
                 }
@@ -252,6 +256,7 @@ impl Disruptions {
             let faults = active_faults.iter().filter(|(_, targets)| targets.contains(&index));
             let faults = faults.map(|(fault, _)| *fault);
             machine.cpu.set_share(CpuShare::from_faults(faults.clone()));
+            machine.disk_conditions = combine_disk_faults(faults.clone());
             if let Some(shared) = &machine.faults {
                 let colluders = colluders.iter().copied().collect();
                 shared.store_faults(FaultSet::from_faults(faults, colluders));

@@ -140,7 +140,9 @@ fn start_sync(world: &mut World, index: MachineIndex) {
     {
         process.is_syncing = true;
         let event = ProcessEvent::FinishSync { record_count: process.appended_count };
-        let delay = machine.extra_sync_us + world.sample_duration(world.plan.noise.mean_sync_us);
+        let delay = machine.extra_sync_us
+            + machine.disk_conditions.compute_sync_delay(world.queue.now)
+            + world.sample_duration(world.plan.noise.mean_sync_us);
         world.schedule_for_process(delay, index, event);
     }
 }
@@ -215,7 +217,8 @@ pub(super) fn perform_action(
                 delay.max(world.sample_duration(world.plan.noise.mean_verification_us))
             } else {
                 cpu.charge_job();
-                world.sample_duration(world.plan.noise.mean_job_us)
+                world.machines[index].disk_conditions.delay_us
+                    + world.sample_duration(world.plan.noise.mean_job_us)
             };
             world.schedule_for_process(delay, index, ProcessEvent::FinishJob(Box::new(job)));
         }

@@ -1,5 +1,7 @@
 //! The links between machines: delay, retransmissions, egress limits and partitions.
 
+mod buffer;
+
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::sync::LazyLock;
@@ -11,6 +13,7 @@ use wulan_network::compute_repetition_delay;
 use wulan_replica::{PeerMessage, Priority};
 use wulan_types::{MILLISECOND, Micros, ReplicaId, SECOND};
 
+use self::buffer::UplinkBuffer;
 use super::hardware::Hardware;
 use super::plan::Plan;
 use super::rate_control::{Path, RateControl};
@@ -119,6 +122,8 @@ pub(super) struct Links {
     egresses: Vec<Bottleneck>,
     /// Empty unless `Hardware::has_rate_control`.
     rate_controls: Vec<RateControl>,
+    /// By replica. Without `queue_bytes`, the rate control keeps the buffer from overflowing.
+    buffers: Vec<Option<UplinkBuffer>>,
     median_round_trip_us: Micros,
     /// Each replica's limit on the packets that it sends and receives.
     interfaces: Vec<Bottleneck>,
@@ -140,6 +145,7 @@ impl Links {
             rate_controls: (0..replica_count)
                 .filter_map(|_| hardware.has_rate_control.then(RateControl::new))
                 .collect(),
+            buffers: (0..replica_count).map(|_| None).collect(),
             median_round_trip_us: 0,
             interfaces: vec![Bottleneck::default(); replica_count],
             filters: vec![BTreeMap::new(); replica_count * replica_count],
@@ -156,6 +162,12 @@ impl Links {
         self.links = ids.clone().flat_map(list_links).collect();
         let mut round_trips: Vec<_> = self.links.iter().map(|link| link.round_trip_us).collect();
         self.median_round_trip_us = *round_trips.select_nth_unstable(self.links.len() / 2).1;
+        for (id, buffer) in ids.clone().zip(&mut self.buffers) {
+            *buffer = scenario.phases[phase_index].get_queue_bytes(id).map(|bytes| {
+                let unchanged = buffer.take().filter(|buffer| buffer.has_capacity_of(bytes));
+                unchanged.unwrap_or_else(|| UplinkBuffer::new(bytes, self.replica_count))
+            });
+        }
         let limits = ids.map(|id| scenario.phases[phase_index].get_bandwidth_mbit(id));
         self.bytes_per_us = limits.map(|mbit| mbit.unwrap_or(f64::INFINITY) / 8.0).collect();
         for (egress, limit) in self.egresses.iter_mut().zip(&self.bytes_per_us) {
@@ -331,9 +343,16 @@ impl Links {
         let path = Path { bytes_per_us, round_trip_us: self.median_round_trip_us };
         let bytes_per_us = (self.rate_controls.get_mut(usize::from(from)))
             .map_or(path.bytes_per_us, |control| control.send_bytes(now, byte_count, path));
-        let egress_delay = Some(bytes_per_us)
+        let mut egress_delay = Some(bytes_per_us)
             .filter(|rate| rate.is_finite())
             .map_or(0, |rate| egress.charge_service(now, byte_count / rate, is_small));
+        if let Some(buffer) = &mut self.buffers[usize::from(from)]
+            && path.bytes_per_us.is_finite()
+        {
+            let (wait, is_lost) = buffer.send_message(now, usize::from(to), byte_count, path);
+            egress_delay = if is_small { egress_delay } else { egress_delay.max(wait) };
+            delay += if is_lost { retransmission_us } else { 0 };
+        }
         let least_count = if is_small { SMALL_MESSAGE_PACKETS } else { 1.0 };
         let packet_count =
             (byte_count / self.get_hardware(from).packet_bytes as f64).max(least_count);

@@ -127,6 +127,7 @@ pub(super) struct Machine {
     pub pending_crash: Option<PendingCrash>,
     pub clock_skew_us: i64,
     pub extra_sync_us: Micros,
+    pub disk_conditions: wulan_storage::file_system::DiskConditions,
     /// `None` if the plan never makes the replica Byzantine.
     pub faults: Option<SharedFaults>,
     pub is_byzantine: bool,

@@ -331,7 +331,9 @@ impl<'a> World<'a> {
             control_permille: self.links.get_control_permille(id),
             egress_queue_us,
             egress_bytes_per_s: self.links.get_bandwidth(id),
-            sync_us: self.plan.noise.mean_sync_us + machine.extra_sync_us,
+            sync_us: self.plan.noise.mean_sync_us
+                + machine.extra_sync_us
+                + machine.disk_conditions.delay_us,
             clock_offset_us,
             is_disk_full: statistics.is_disk_full,
             awaits_space: store.awaits_space(),

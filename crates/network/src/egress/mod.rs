@@ -14,8 +14,7 @@ mod rate_control;
 
 use self::backlog::Backlog;
 pub use self::backlog::InterfaceCounter;
-pub use self::burst_limit::TailLoss;
-use self::burst_limit::{BurstLimit, EgressState};
+pub use self::burst_limit::{BurstLimit, EgressState, TailLoss};
 use self::fair_queue::FairQueue;
 use self::meters::Meters;
 pub use self::meters::PacketKind;

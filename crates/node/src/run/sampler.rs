@@ -9,6 +9,7 @@ use std::time::Duration;
 use wulan_network::LinkConditions;
 use wulan_replica::Event;
 use wulan_storage::Storage;
+use wulan_storage::file_system::DiskConditions;
 use wulan_types::{Environment, MILLISECOND, Micros, ThreadLoad};
 
 use super::cpu::{CpuMeter, ThreadMeter};
@@ -121,7 +122,8 @@ impl ConditionsWatcher {
             return;
         }
         match self.read_conditions() {
-            Ok(conditions) => {
+            Ok((conditions, disk_conditions)) => {
+                disk_conditions.apply_to_process();
                 self.sessions.set_isolated(conditions.isolated);
                 self.peers.network.set_link_conditions(conditions);
             }
@@ -131,8 +133,10 @@ impl ConditionsWatcher {
         }
     }
 
-    fn read_conditions(&self) -> anyhow::Result<LinkConditions> {
-        Ok(serde_json::from_slice(&fs::read(&self.path)?)?)
+    fn read_conditions(&self) -> anyhow::Result<(LinkConditions, DiskConditions)> {
+        let mut keys: serde_json::Map<_, _> = serde_json::from_slice(&fs::read(&self.path)?)?;
+        let disk = keys.remove("disk").map(serde_json::from_value).transpose()?;
+        Ok((serde_json::from_value(keys.into())?, disk.unwrap_or_default()))
     }
 
     /// Polls until the process ends.

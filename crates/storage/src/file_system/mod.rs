@@ -4,6 +4,7 @@
 //! No change is durable before its sync: [`File::sync_data`] covers a file's bytes and length, and
 //! [`FileSystem::sync_directory`] the names in a directory. Every error names its path.
 
+mod conditions;
 mod operations;
 mod os;
 mod retrying;
@@ -13,6 +14,7 @@ use std::io::{self, IoSlice};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+pub use conditions::DiskConditions;
 pub use operations::{AtomicFile, allow_missing, is_space_error};
 pub use os::OsFileSystem;
 pub use os::restrict_permissions;

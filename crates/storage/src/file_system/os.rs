@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use super::conditions::{delay_read, delay_sync};
 use super::{DiskSpace, File, FileSystem, Metadata, OpenMode};
 use crate::error::PathContext;
 
@@ -66,6 +67,7 @@ impl FileSystem for OsFileSystem {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        delay_sync();
         fs::File::open(path).and_then(|directory| directory.sync_all()).with_path(path)
     }
 
@@ -101,6 +103,7 @@ impl File for OsFile {
     }
 
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        delay_read();
         self.file.read_exact_at(buffer, offset).with_path(&self.path)
     }
 
@@ -132,6 +135,7 @@ impl File for OsFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        delay_sync();
         self.file.sync_data().with_path(&self.path)
     }
 
