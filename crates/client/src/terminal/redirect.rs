@@ -11,6 +11,11 @@ use crate::selector::{compute_late_threshold, compute_remote_threshold};
 
 /// A congested port's next redirect may take a second. Other requests stay away for this long.
 const TEST_TIMEOUT: Micros = 2 * SECOND;
+/// A terminal sends rarely if its requests are this far apart on average. A redirect would end
+/// before its next one, so it lasts for a number of requests instead, up to a time limit.
+const RARE_INTERVAL: Micros = 3 * SECOND / 2;
+const LASTING_REQUEST_COUNT: u32 = 24;
+const MAX_LASTING_DURATION: Micros = 600 * SECOND;
 /// One timely receipt of the standby outweighs this many late ones.
 const TIMELY_WEIGHT: i64 = 2;
 
@@ -27,6 +32,11 @@ enum State {
 #[derive(Default)]
 pub(super) struct RedirectTracker {
     state: State,
+    /// The time of the latest request, and the mean interval between requests.
+    requested_at: Option<Micros>,
+    mean_interval: Option<Micros>,
+    /// The requests for which the redirect may still outlast its time.
+    remaining_count: u32,
     home_latency: Option<Micros>,
     /// Positive if a standby has mostly been late since `home_latency` was measured.
     late_scores: BTreeMap<ReplicaId, i64>,
@@ -34,13 +44,31 @@ pub(super) struct RedirectTracker {
 
 impl RedirectTracker {
     pub fn is_redirected(&self, now: Micros) -> bool {
-        matches!(self.state, State::Redirected(end) | State::Testing(end) if now < end)
+        let is_rare = self.mean_interval.is_some_and(|interval| interval >= RARE_INTERVAL);
+        match self.state {
+            State::Home => false,
+            State::Redirected(end) if is_rare && self.remaining_count > 0 => {
+                now < end + MAX_LASTING_DURATION
+            }
+            State::Redirected(end) | State::Testing(end) => now < end,
+        }
+    }
+
+    /// Precedes the choice of a new request's entry replica.
+    pub fn record_request(&mut self, now: Micros) {
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        if let Some(previous) = self.requested_at.replace(now) {
+            // One pause must not make a busy terminal rare for long.
+            let interval = now.saturating_sub(previous).min(4 * RARE_INTERVAL);
+            self.mean_interval = Some((3 * self.mean_interval.unwrap_or(interval) + interval) / 4);
+        }
     }
 
     /// Only a test renews a redirect, so requests with a fixed replica cannot suppress the tests.
     pub fn record_redirect(&mut self, ends_at: Micros) {
         if !matches!(self.state, State::Redirected(_)) {
-            self.state = State::Redirected(ends_at);
+            (self.state, self.remaining_count) =
+                (State::Redirected(ends_at), LASTING_REQUEST_COUNT);
         }
     }
 

@@ -254,6 +254,9 @@ impl Router {
             self.overloaded_until = 0;
         }
         self.skip_avoided_standbys(now, selector);
+        if submission.is_entry_request() {
+            self.redirect.record_request(now);
+        }
         let home_replica = self.get_home_replica();
         let replica = match submission.routing {
             Routing::Fixed(replica) => replica,

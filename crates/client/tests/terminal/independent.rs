@@ -165,6 +165,18 @@ fn redirect_moves_the_excess_without_copies_and_only_to_the_two_standbys() {
 }
 
 #[test]
+fn redirect_of_a_terminal_that_sends_rarely_outlasts_its_pauses() {
+    let run = run_terminals(10 * NORMAL_INTERVAL, |_, replica, _| match replica {
+        0 => Redirect,
+        _ => Serve(0, 0),
+    });
+    let home_count = run.trace.count_sends(FAULT_START, 0) - run.trace.count_sends(FAULT_END, 0);
+    assert!(home_count < 150, "{home_count} of 600 requests went to the home replica");
+    // The terminals send often again.
+    assert_eq!(run.trace.get_worst_latency(FAULT_END + 10 * SECOND), LATENCY_RANGE.1);
+}
+
+#[test]
 fn redirected_terminals_use_the_near_peers_if_their_home_names_enough() {
     let min_count = get_fault_bound(REPLICA_COUNT) + 1;
     for near_count in [min_count, min_count - 1] {
