@@ -78,3 +78,26 @@ fn jump_of_the_round_trip_causes_few_copies_and_no_search() {
     // The home replica and two standbys each. The progress check's terminal probes the other four.
     assert_eq!(counts["terminal_connections"], 3 * TERMINAL_COUNT + 4);
 }
+
+#[test]
+fn terminals_leave_a_replica_whose_disk_stalls_and_return() {
+    let fault = "fault = [{ kind = 'stalled_disk', replicas = [2], delay_ms = 400 }]";
+    let outcome = run_phases(&[
+        "duration_s = 3, rate = 150, rtt_ms = 20",
+        &format!("onset_s = 3, duration_s = 10, rate = 150, rtt_ms = 20, {fault}"),
+        "duration_s = 12, rate = 150, rtt_ms = 20",
+        "duration_s = 3, rate = 150, rtt_ms = 20",
+    ]);
+    let [healthy, _, stalled, _, recovered] = &outcome.summary.phases[..] else { panic!() };
+    assert!(stalled.p99_ms.unwrap() < 2.0 * healthy.p99_ms.unwrap());
+    assert!(recovered.bank_p99_ms[2].unwrap() < healthy.bank_p99_ms[2].unwrap() + 15.0);
+}
+
+#[test]
+fn slow_disks_of_all_replicas_move_no_terminal() {
+    let fault = "{ kind = 'slow_disk', replicas = [0, 1, 2, 3, 4, 5, 6], delay_ms = 100 }";
+    let outcome =
+        run_phases(&[&format!("duration_s = 10, rate = 60, rtt_ms = 5, fault = [{fault}]")]);
+    assert!(outcome.summary.phases[0].p50_ms.unwrap() > 300.0);
+    assert!(get_percentage(&outcome, "redirects") <= 5);
+}

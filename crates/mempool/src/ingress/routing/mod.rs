@@ -5,6 +5,7 @@ mod fingerprint;
 mod forward_target;
 mod forwarder;
 mod grants;
+mod log_stalls;
 mod share;
 mod window;
 
@@ -19,6 +20,7 @@ pub(crate) use self::entry_queue::QueueId;
 use self::forwarder::Forwarder;
 pub use self::forwarder::has_valid_size;
 use self::grants::ForwardGrants;
+use self::log_stalls::LogStalls;
 use self::share::{Congestion, LaneShare};
 use self::window::LaneWindow;
 use crate::LaneStatus;
@@ -53,6 +55,7 @@ pub struct Router {
     /// Whether this member sends or receives far more slowly than most. With a bare quorum all lanes
     /// are certified equally late, so nothing else shows which member should shed load.
     is_slow: bool,
+    log_stalls: LogStalls,
     near_peers: Option<ReplicaSet>,
     leadership: Leadership,
     outage_until: Micros,
@@ -77,6 +80,7 @@ impl Router {
             batch_times: vec![0; replica_count],
             inactive_lanes: ReplicaSet::default(),
             is_slow: false,
+            log_stalls: LogStalls::default(),
             near_peers: None,
             leadership: Leadership::Stable,
             outage_until: 0,
@@ -168,7 +172,7 @@ impl Router {
             is_queueing: self.window.is_queueing(context),
             queueing_delay_ms: (self.window.get_queueing_delay() / MILLISECOND) as u16,
             entry_delay_ms: self.entry_queue.get_delay_ms(context),
-            egress_delay_ms: context.get_egress_delay_ms(),
+            egress_delay_ms: self.get_egress_delay_ms(context),
             ordering_delay_ms: u8::try_from(ordering_round_trip / 2 / MILLISECOND)
                 .unwrap_or(u8::MAX),
             is_receiver_slow: false,
@@ -193,9 +197,9 @@ impl Router {
         self.leadership == Leadership::Fallback
     }
 
-    /// Sets the lanes that the leader orders a round trip late. Requests avoid them while they are few.
+    /// Sets the lanes that the leader orders a round trip late. Requests avoid up to f of them.
     pub fn set_delayed_lanes(&mut self, context: &Context, lanes: ReplicaSet) {
-        let are_few = lanes.get_count() <= context.get_replica_count() / 4;
+        let are_few = lanes.get_count() <= context.keyring.committee.get_fault_bound();
         let late_lanes =
             if are_few { lanes.unite(self.inactive_lanes) } else { self.inactive_lanes };
         self.forwarder.set_late_lanes(late_lanes);
@@ -270,13 +274,21 @@ impl Router {
         compute_median(peers.map(|peer| get_value(self.forwarder.get_status(peer))))
     }
 
-    /// Returns whether the own links queue far more than the median peer's, or a correct peer finds
+    /// Returns how long own batches wait for the log and the links. A disk that stalls still works in
+    /// between, so it counts only while the other lanes can take its load.
+    fn get_egress_delay_ms(&self, context: &Context) -> u8 {
+        let has_spare_capacity = !self.has_recently_queued(context.now);
+        let stall_ms = if has_spare_capacity { self.log_stalls.get_delay_ms() } else { 0 };
+        context.get_egress_delay_ms().saturating_add(stall_ms)
+    }
+
+    /// Returns whether the own log and links queue far more than the median peer's, or a correct peer finds
     /// this member slow to receive.
     fn is_slower_than_peers(&self, context: &Context) -> bool {
         let median_ms = self.compute_peer_median(context, |status| status.egress_delay_ms.into());
         let reporters = (context.keyring.get_peers())
             .filter(|&peer| self.forwarder.get_status(peer).is_receiver_slow);
-        u16::from(context.get_egress_delay_ms()) > 2 * median_ms + SLOW_LINK_MARGIN_MS
+        u16::from(self.get_egress_delay_ms(context)) > 2 * median_ms + SLOW_LINK_MARGIN_MS
             || reporters.count() >= context.get_threshold(Threshold::PeerProgress)
     }
 
@@ -389,6 +401,7 @@ impl Router {
     /// Records the progress of the own batches, of which `sealed` is the highest.
     pub fn record_stages(&mut self, context: &Context, own_lane: &Lane, sealed: Tip) {
         self.window.record_stages(context, own_lane, sealed.position);
+        self.log_stalls.sample_lane(context, own_lane);
     }
 
     pub fn record_missing_batch(&mut self) {
