@@ -21,6 +21,8 @@ pub(super) struct ExecutorThread {
     stalled_until: Micros,
     /// On the simulation's clock.
     deadline: Micros,
+    /// Whether the latest iteration has left work for the next.
+    has_backlog: bool,
     /// The latest time for which it has scheduled a tick.
     wake_at: Micros,
 }
@@ -34,6 +36,7 @@ impl ExecutorThread {
             deferred_actions: Vec::new(),
             stalled_until: 0,
             deadline: 0,
+            has_backlog: false,
             wake_at: 0,
         }
     }
@@ -62,10 +65,14 @@ pub(super) fn run_executor(
         let thread = &mut process.executor;
         let due_at = thread.get_due_time().max(machine.cpu.get_ready_time(Thread::Executor, now));
         // A backlog needs no wake-up, so several short iterations fit into one tick.
-        let has_backlog = has_run && thread.deadline <= now + 1 && thread.stalled_until <= now;
         let is_within_tick =
             !machine.cpu.is_busy_at(Thread::Executor, now + world.plan.noise.tick_us);
-        if due_at > now && !(has_backlog && is_within_tick && thread.deferred_actions.is_empty()) {
+        if due_at > now
+            && !(has_run
+                && thread.has_backlog
+                && is_within_tick
+                && thread.deferred_actions.is_empty())
+        {
             if !(now + 1..=due_at).contains(&thread.wake_at) {
                 thread.wake_at = due_at;
                 world.queue.schedule_at(due_at, WorldEvent::Tick);
@@ -94,20 +101,24 @@ fn run_iteration(world: &mut World, index: MachineIndex) -> Vec<Action> {
     let Some(process) = &mut machine.process else { return Vec::new() };
     let (thread, cpu, local_time) =
         (&mut process.executor, &mut machine.cpu, now - process.started_at);
+    // With a backlog, the iteration has started at the end of the previous one, between two ticks.
+    let started_at =
+        if thread.has_backlog { now.saturating_sub(world.plan.noise.tick_us) } else { now };
     thread.core.set_clock_offset(offset_us);
     let inputs = thread.inputs.take_inputs().into_iter().map(Event::FromOrderer);
     for event in inputs.chain(thread.events.drain(..)) {
         process.tracer.observe_event(now, &event);
-        cpu.charge_event(Thread::Executor, now, &event);
+        cpu.charge_event(Thread::Executor, started_at, &event);
         thread.core.handle_event(local_time, event);
     }
     let mut actions = thread.core.poll(local_time);
     let previous_count = thread.core.get_executed_request_count();
     thread.deferred_actions = thread.core.execute_block(local_time);
     let request_count = thread.core.get_executed_request_count() - previous_count;
-    cpu.charge_execution(Thread::Executor, now, request_count as usize);
-    cpu.charge_poll(Thread::Executor, now, &actions);
+    cpu.charge_execution(Thread::Executor, started_at, request_count as usize);
+    cpu.charge_poll(Thread::Executor, started_at, &actions);
     thread.deadline = process.started_at + thread.core.get_deadline();
+    thread.has_backlog = thread.deadline <= now + 1 && stall_us == 0;
     thread.stalled_until = now + stall_us;
     if stall_us == 0 && !cpu.defers_outputs(Thread::Executor, now) {
         actions.append(&mut thread.deferred_actions);

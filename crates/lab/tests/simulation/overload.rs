@@ -147,6 +147,16 @@ fn overloaded_executors_keep_their_throughput_and_recover() {
     assert!(rates.iter().all(|&rate| rate >= 0.9 * 2_800.0), "{rates:?}");
 }
 
+/// Each closing cut then waits longer for its execution than a view's timeout.
+#[test]
+fn backlog_of_all_executors_replaces_no_leader() {
+    let keys = "rtt_ms = 30";
+    let phases =
+        run_phases(create_hardware(), &[("normal", 3, 1_400, keys), ("onset", 3, 5_600, keys)]);
+    assert!(phases[1].p50_ms.is_none_or(|latency_ms| latency_ms > 500.0), "{:?}", phases[1].p50_ms);
+    assert_eq!(phases[1].view_changes, 0);
+}
+
 /// Returns the longest time without a receipt for each of four seeds. Each replica executes 14,000
 /// real requests a second, and the load steps from 4,200 to 142,500.
 fn measure_gaps_after_tenfold_step(request_weight: u32) -> [f64; 4] {

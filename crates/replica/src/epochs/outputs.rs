@@ -123,11 +123,12 @@ impl Epochs {
                 instance.slots.add_speculation(slot, cut);
             }
             Output::Committed { slot, cut, is_fast } if instance.slots.is_open(slot) => {
-                if cut.closes_epoch {
-                    instance.closing_since = None;
-                }
+                let closes_epoch = cut.closes_epoch;
                 mempool.record_committed(&cut);
                 instance.slots.add_commit(slot, cut, is_fast, instance.record_count);
+                if closes_epoch {
+                    self.end_at_closing_cut(epoch);
+                }
                 self.record_proposals(context.now, mempool);
             }
             // The slot is executed or void.

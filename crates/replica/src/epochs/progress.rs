@@ -2,8 +2,8 @@
 
 use wulan_mempool::Mempool;
 use wulan_types::{
-    BlockCertificate, BlockHeader, Cut, Leadership, Micros, NO_LEADER, Observation, ProposalTiming,
-    ReplicaId,
+    BlockCertificate, BlockHeader, Cut, Epoch, Leadership, Micros, NO_LEADER, Observation,
+    ProposalTiming, ReplicaId,
 };
 
 use super::Epochs;
@@ -59,6 +59,7 @@ impl Epochs {
                 first_round_at;
             mempool.set_configuration(state.learner.get_configuration());
         }
+        self.end_at_closing_cut(header.epoch);
         if header.entry_count > 0 {
             self.requests_executed_at = Some(now);
         }
@@ -66,6 +67,19 @@ impl Epochs {
             self.forget_void_cuts(now, mempool);
         }
         self.record_proposals(now, mempool);
+    }
+
+    /// Ends the ordering of `epoch` once its decision is executed and a later closing cut is committed.
+    /// Otherwise its leader would be blamed for the time that the executor takes to reach that cut.
+    pub(super) fn end_at_closing_cut(&mut self, epoch: Epoch) {
+        if epoch < self.latest_epoch
+            && let Some(instance) = self.instances.get_mut(&epoch)
+            && let Some(slot) = instance.slots.find_closing_slot()
+        {
+            instance.closing_since = None;
+            instance.slots.set_open_range(instance.slots.get_executed_slot(), slot);
+            instance.protocol.iter_mut().for_each(|protocol| protocol.set_last_slot(slot));
+        }
     }
 
     pub fn handle_certified(

@@ -85,6 +85,13 @@ impl Slots {
         cuts.committed.get_or_insert((cut, vote_count.unwrap_or(record_count)));
     }
 
+    /// Returns the lowest open slot with a committed closing cut.
+    pub fn find_closing_slot(&self) -> Option<Slot> {
+        let is_closing =
+            |cuts: &SlotCuts| cuts.committed.as_ref().is_some_and(|(cut, _)| cut.closes_epoch);
+        self.cuts.iter().find_map(|(&slot, cuts)| is_closing(cuts).then_some(slot))
+    }
+
     pub fn get_speculation(&self, slot: Slot) -> Option<&Arc<Cut>> {
         self.cuts.get(&slot)?.speculative.as_ref()
     }
