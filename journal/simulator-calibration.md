@@ -77,7 +77,7 @@ No run matched both the rate and the refusals. Terminals hold a request back for
 Only the first row ran to the end. Its check passed, and its members voted again after about 13 s, against 10 to 64 s on hosts.
 
 **Wrong guess: one cost for each transfer.** With 2.2 to 2.8 µs for an execution on every host, the peak had a p50 of 565 to 746 ms although the thread was idle for a quarter of the time.
-Long polls enlarge blocks, which lengthen the polls. And ten failures still cost less than a tenth of the rate. The hosts' thread is as busy at 60,000/s as at 150,000/s, so much of its time belongs to messages, which
+Long polls enlarge blocks, which lengthen the polls. And ten failures still cost only about a tenth of the rate. The hosts' thread is as busy at 60,000/s as at 150,000/s, so much of its time belongs to messages, which
 get fewer as blocks grow. What fits is cheap execution on most hosts, and one slow host that only a bare quorum needs.
 
 **Remaining.** The division among the five costs is fitted, not profiled, and it decides how much an executor thread seems to gain. Fit it again from the running and runnable times of the next run on hosts.
