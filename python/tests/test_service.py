@@ -183,11 +183,11 @@ def test_init_accepts_both_families_for_a_name_with_an_ipv6_address(tmp_path):
     script = """
         mount --bind hosts /etc/hosts
         for bank in 0 1 2 3; do
-          "$0" keygen --home "bank-$bank" --name "bank-$bank" \\
+          "$0" keygen --home "bank-$bank" --bank-keys "keys-$bank" --name "bank-$bank" \\
             --peer-address "bank.test:74${bank}0" --client-address "bank.test:74${bank}1"
         done
         "$0" genesis --name example --output genesis.json bank-*/member.json
-        "$0" init --home bank-0 --genesis genesis.json
+        "$0" init --home bank-0 --genesis genesis.json --without-marker
     """
     command = ["unshare", "--map-root-user", "--mount", "sh", "-ec", script]
     subprocess.run([*command, os.environ["WULAN_BINARY"]], cwd=tmp_path, check=True)
