@@ -10,8 +10,8 @@ mod routes;
 use std::collections::VecDeque;
 use std::io;
 use std::io::ErrorKind;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -27,8 +27,8 @@ use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::{enable_keepalive, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
-    MAX_SERVER_MESSAGE_BYTES, Micros, PublicKey, ReplicaId, ServerMessage, decode,
-    encode_client_message,
+    MAX_SERVER_MESSAGE_BYTES, Micros, Outcome, PublicKey, RESOLUTION_CLIENT_PROTOCOL, ReplicaId,
+    ServerMessage, decode, encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
@@ -84,6 +84,7 @@ impl Connection {
             datagram_path: Mutex::default(),
             reset: Notify::new(),
             unanswered_count: AtomicUsize::new(0),
+            receives_resolutions: AtomicBool::new(false),
             reply_deadline: Mutex::default(),
             commands: commands.downgrade(),
         });
@@ -130,6 +131,8 @@ struct Task {
     reset: Notify,
     /// At least the messages on the stream that await their reply.
     unanswered_count: AtomicUsize,
+    /// Whether the stream is open, and the replica pushes resolutions on it.
+    receives_resolutions: AtomicBool,
     /// Set by the first write since the replica's last message.
     reply_deadline: Mutex<Option<Instant>>,
     commands: mpsc::WeakUnboundedSender<QueuedCommand>,
@@ -179,14 +182,21 @@ impl Task {
         commands: &mut mpsc::UnboundedReceiver<QueuedCommand>,
     ) -> Result<(), ConnectionFailure> {
         self.open_datagram_path(&stream).await;
-        let accepts_hedges = stream.get_ref().1.alpn_protocol().is_some();
+        let protocol = stream.get_ref().1.alpn_protocol();
+        let accepts_hedges = protocol.is_some();
+        self.receives_resolutions.store(protocol == Some(RESOLUTION_CLIENT_PROTOCOL), Relaxed);
         let (reader, writer) = tokio::io::split(stream);
-        tokio::select! {
+        let result = tokio::select! {
             biased;
             _ = self.write_messages(writer, commands, accepts_hedges) => Err(ConnectionFailure::Closed),
             result = self.read_messages(reader) => result,
             () = self.wait_for_reply_timeout() => Err(ConnectionFailure::Closed),
+        };
+        self.receives_resolutions.store(false, Relaxed);
+        for sender in self.list_senders() {
+            sender.state.lock().watch_queue.push_table.cancel_pushes(self.link.replica);
         }
+        result
     }
 
     /// Waits while datagrams suffice. Returns `None` if the session is reset or unneeded.
@@ -220,10 +230,14 @@ impl Task {
         }
         let mut config =
             tls::create_client_config(&self.transport_key.0).map_err(io::Error::other)?;
-        config.alpn_protocols =
-            [DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL]
-                .map(Vec::from)
-                .into();
+        config.alpn_protocols = [
+            RESOLUTION_CLIENT_PROTOCOL,
+            DETACHABLE_CLIENT_PROTOCOL,
+            DATAGRAM_CLIENT_PROTOCOL,
+            CLIENT_PROTOCOL,
+        ]
+        .map(Vec::from)
+        .into();
         Ok(configs.entry(self.transport_key).or_insert(Arc::new(config)).clone())
     }
 
@@ -350,9 +364,9 @@ impl Task {
             }
             let message = message.expand_receipt(&mut last_certificate);
             if message.is_final_reply() {
-                _ = self
-                    .unanswered_count
-                    .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(1));
+                let reply_count = usize::from(!is_resolution(&message));
+                _ = (self.unanswered_count)
+                    .fetch_update(Relaxed, Relaxed, |count| count.checked_sub(reply_count));
                 self.update_endpoint(|endpoint, _| endpoint.remove_request(&message.get_digest()));
             }
             match self.link.get_release_time().or(next_release) {
@@ -378,13 +392,39 @@ impl Task {
     fn deliver_message(&self, message: ServerMessage) {
         *self.reply_deadline.lock() = None;
         let recipients = self.routes.lock().take_recipients(&message);
+        let (digest, replica) = (message.get_digest(), self.link.replica);
+        let reservation = match &message {
+            ServerMessage::Receipt(receipt) if self.receives_resolutions.load(Relaxed) => {
+                matches!(receipt.proof.entry.outcome, Outcome::Reserved { .. })
+                    .then(|| receipt.get_position())
+            }
+            _ => None,
+        };
         let copies = std::iter::repeat_n(message, recipients.len());
         for (recipient, message) in recipients.iter().filter_map(Weak::upgrade).zip(copies) {
+            let message = match (is_resolution(&message), message) {
+                (true, ServerMessage::Receipt(receipt)) => {
+                    recipient.deliver_push(receipt).map(ServerMessage::Receipt)
+                }
+                (_, message) => Some(message),
+            };
+            let Some(message) = message else { continue };
             recipient.update_state(|state, now| {
-                state.terminal.handle_expanded_message(now, self.link.replica, message);
+                if let Some(reservation) = reservation
+                    && state.terminal.awaits_reply(digest, replica)
+                {
+                    // The resolution has the digest of its request.
+                    self.routes.lock().add_route(now, digest, Arc::downgrade(&recipient));
+                    recipient.expect_push(state, replica, reservation);
+                }
+                state.terminal.handle_expanded_message(now, replica, message);
             });
         }
     }
+}
+
+fn is_resolution(message: &ServerMessage) -> bool {
+    matches!(message, ServerMessage::Receipt(receipt) if receipt.proof.entry.operation.get_resolution().is_some())
 }
 
 fn append_frame(buffer: &mut Vec<u8>, message: &ClientMessage, hedge_age: Option<Micros>) {

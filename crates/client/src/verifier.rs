@@ -92,7 +92,7 @@ impl Verifier {
         !answer.is_empty() && answer.iter().all(verify_block)
     }
 
-    fn verify_resolutions(
+    pub(crate) fn verify_resolutions(
         &self,
         blocks: &[BlockResolutions],
         reservations: &[EntryPosition],

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use support::{READ, certify_outcome, create_receipt};
+use support::{READ, certify_entry, certify_outcome, create_receipt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpSocket, UdpSocket};
 use tokio::task::JoinSet;
@@ -34,6 +34,9 @@ enum Behaviour {
     AnswerDatagrams(usize),
     /// Loses the reply to each request in a datagram, and then reports a delay.
     LoseDatagrams,
+    /// Reserves every request and promises to push its resolution, which it does if this is true.
+    /// Otherwise it answers no query for resolutions either.
+    Reserve(bool),
 }
 use Behaviour::*;
 
@@ -43,6 +46,22 @@ static DATAGRAM_REQUEST_COUNT: AtomicUsize = AtomicUsize::new(0);
 static BUNDLE_COUNT: AtomicUsize = AtomicUsize::new(0);
 
 static LOST_REPLY_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+static RESOLUTION_QUERY_COUNT: AtomicUsize = AtomicUsize::new(0);
+
+fn create_resolution(
+    keys: &TestCluster,
+    reservation: EntryPosition,
+    digest: Digest,
+) -> Box<Receipt> {
+    let account = AccountId { bank: BankId(0), number: 0 };
+    let transfer = ReferencedTransfer::new(account, account, 1, "INV".parse().unwrap(), &[]).into();
+    let operation =
+        Operation::Resolution(ResolvedReservation { reservation, reason: None, transfer }.into());
+    let id = RequestId::new(PublicKey::default(), 0);
+    let entry = Entry { id, request_digest: digest, operation, outcome: Outcome::Settled };
+    certify_entry(keys, reservation.height + 1, entry)
+}
 
 async fn serve_datagrams(
     keys: TestCluster,
@@ -89,6 +108,9 @@ async fn serve_terminals(
         matches!(behaviour, AnswerDatagrams(_) | LoseDatagrams)
             .then(|| DATAGRAM_CLIENT_PROTOCOL.to_vec()),
     );
+    config
+        .alpn_protocols
+        .extend(matches!(behaviour, Reserve(_)).then(|| RESOLUTION_CLIENT_PROTOCOL.to_vec()));
     let acceptor = TlsAcceptor::from(Arc::new(config));
     let mut datagram_tasks = JoinSet::new();
     while let Ok((stream, _)) = listener.accept().await {
@@ -105,6 +127,25 @@ async fn serve_terminals(
             stream.read_exact(&mut frame).await.unwrap();
             let request = match decode(&frame).unwrap() {
                 ClientMessage::Request(request) => request,
+                ClientMessage::Query(ref signed)
+                    if let QueryKind::Resolutions { reservations, .. } = &signed.query.kind =>
+                {
+                    RESOLUTION_QUERY_COUNT.fetch_add(1, Relaxed);
+                    let blocks = reservations.iter().map(|&reservation| {
+                        let receipt = create_resolution(&keys, reservation, Digest::default());
+                        BlockResolutions {
+                            certificate: receipt.certificate,
+                            proofs: vec![receipt.proof],
+                        }
+                    });
+                    let digest = signed.query.compute_digest(&keys.committee.cluster_id);
+                    let answer = QueryAnswer::Resolutions(blocks.collect());
+                    if behaviour != Reserve(false) {
+                        let message = ServerMessage::Answer { digest, answer };
+                        stream.write_all(&encode(&encode(&message))).await.unwrap();
+                    }
+                    continue;
+                }
                 query => {
                     let Expire(mut reason) = behaviour else { panic!("no request") };
                     // The latest summary is never pruned, so `TooOld` would mean a slow clock.
@@ -133,6 +174,19 @@ async fn serve_terminals(
                         encode(&ServerMessage::Receipt(certify_outcome(&keys, payment, outcome)))
                     }
                     SendGarbage => vec![255; 9],
+                    Reserve(is_pushed) => {
+                        let outcome = Outcome::Reserved { deadline: Micros::MAX / 2 };
+                        let receipt = certify_outcome(&keys, payment, outcome);
+                        let resolution =
+                            create_resolution(&keys, receipt.get_position(), payment.digest);
+                        let reply = encode(&ServerMessage::Receipt(receipt));
+                        stream.write_all(&encode(&reply)).await.unwrap();
+                        if !is_pushed {
+                            continue;
+                        }
+                        tokio::time::sleep(Duration::from_millis(50)).await;
+                        encode(&ServerMessage::Receipt(resolution))
+                    }
                     _ => encode(&ServerMessage::Receipt(create_receipt(&keys, payment))),
                 };
                 // The client closes the connection at the first garbage.
@@ -212,6 +266,22 @@ async fn concurrent_requests_survive_every_kind_of_faulty_home() {
         (0..200).map(|_| save_request(client.clone())).collect::<JoinSet<_>>().join_all().await;
     }
     assert!(BUNDLE_COUNT.load(Relaxed) > 0);
+}
+
+#[tokio::test]
+async fn pushed_resolution_needs_no_query_and_a_withheld_one_comes_from_another_replica() {
+    for is_pushed in [true, false] {
+        let (client, _sockets) =
+            start_servers([Reserve(is_pushed), Answer, Answer, Answer], Default::default());
+        // The last one follows the detection, and so has a watch.
+        for _ in 0..3 {
+            let resolution = client.submit_request(client.sign_request(READ, &[]).unwrap()).await;
+            let Resolution::Saved(receipt) = resolution else { panic!("{resolution:?}") };
+            assert_eq!(receipt.proof.entry.outcome, Outcome::Settled);
+        }
+        // A pause of this process may cause one comparison.
+        assert_eq!(RESOLUTION_QUERY_COUNT.load(Relaxed) >= 3, !is_pushed);
+    }
 }
 
 #[tokio::test]

@@ -106,6 +106,7 @@ impl Outputs {
                 Action::ToOrderer(_)
                 | Action::AssignBank { .. }
                 | Action::AssignConnection { .. }
+                | Action::Resolutions { .. }
                 | Action::Receipts { .. } => unreachable!("only the executor serves terminals"),
                 Action::Stop(reason) => {
                     crate::process::stop_process("the replica cannot continue", reason)

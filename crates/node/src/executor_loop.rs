@@ -82,6 +82,9 @@ impl ExecutorLoop {
                 Action::Receipts { block, recipients } => {
                     replies.push(Reply::Receipts { block, recipients });
                 }
+                Action::Resolutions { block, recipients } => {
+                    replies.push(Reply::Resolutions { block, recipients });
+                }
                 _ => unreachable!("only the orderer has the log and the links"),
             }
         }

@@ -118,6 +118,11 @@ pub enum Action {
         block: Arc<CertifiedBlock>,
         recipients: Vec<(ConnectionId, u32)>,
     },
+    /// Like `Receipts`, for resolutions. The driver sends them only to terminals that expect them.
+    Resolutions {
+        block: Arc<CertifiedBlock>,
+        recipients: Vec<(ConnectionId, u32)>,
+    },
     /// Every block in order of height. A fetched snapshot leaves a gap, and the latest blocks
     /// repeat after a restart.
     Certified(Arc<CertifiedBlock>),

@@ -19,6 +19,8 @@ pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
 pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/2+noise";
 /// The same for a terminal that also understands [`Notice::Detached`].
 pub const DETACHABLE_CLIENT_PROTOCOL: &[u8] = b"wulan-client/3+noise";
+/// The same for a terminal that wants, after the receipt of a reservation, that of its resolution.
+pub const RESOLUTION_CLIENT_PROTOCOL: &[u8] = b"wulan-client/4+noise";
 
 /// A message from a terminal.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -518,7 +518,7 @@ impl Cluster {
                 self.receipts
                     .extend(receipts.map(|receipt| (receipt.proof.entry.request_digest, receipt)));
             }
-            Action::Certified(_) => {}
+            Action::Certified(_) | Action::Resolutions { .. } => {}
             Action::Run(job) => {
                 let result = job.run(&*process.storage).unwrap();
                 self.pass_event(bank, Event::JobFinished(result));

@@ -1,5 +1,6 @@
 //! Two-phase payments: the payee's answers, and either bank's wait for the result.
 
+mod pushes;
 mod watch_queue;
 mod watcher;
 
@@ -125,7 +126,17 @@ impl Client {
     ) -> Result<Receipt, ClientError> {
         let default_limit = Duration::from_micros(MAX_ACCEPTANCE_TIMEOUT) + DEADLINE_MARGIN;
         let limit = self.0.options.timeout.unwrap_or(default_limit);
-        match timeout(limit, self.watch_reservation(reservation)).await {
+        let push = self.0.state.lock().watch_queue.push_table.claim_push(reservation);
+        let wait = async {
+            if let Some(push) = push
+                && let Ok(receipt) = push.await
+                && self.require_confirmation(&receipt).await.is_ok()
+            {
+                return Ok(Ok(receipt));
+            }
+            self.watch_reservation(reservation).await
+        };
+        match timeout(limit, wait).await {
             Ok(Ok(result)) => result.map_err(ClientError::from),
             _ => Err(ClientError::Timeout),
         }

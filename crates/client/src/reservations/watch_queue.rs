@@ -32,5 +32,6 @@ pub(crate) type Waiters = BTreeMap<EntryPosition, Vec<Waiter>>;
 pub(crate) struct WatchQueue {
     /// Those that no task watches yet.
     pub(crate) waiters: Waiters,
+    pub(crate) push_table: super::pushes::PushTable,
     pub(crate) source: Option<(ReplicaId, Instant)>,
 }

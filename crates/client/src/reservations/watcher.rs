@@ -104,7 +104,7 @@ impl Client {
         }
     }
 
-    fn find_later_replica(&self, replica: ReplicaId, offset: usize) -> ReplicaId {
+    pub(super) fn find_later_replica(&self, replica: ReplicaId, offset: usize) -> ReplicaId {
         ((usize::from(replica) + offset) % self.0.cluster.get_committee().get_size()) as ReplicaId
     }
 

@@ -105,6 +105,11 @@ impl Terminal {
         self.release_requests(now);
     }
 
+    /// Returns whether a submission of `digest` was sent to `replica`, and has not ended.
+    pub(crate) fn awaits_reply(&self, digest: Digest, replica: ReplicaId) -> bool {
+        !self.list_tickets(digest, replica).is_empty()
+    }
+
     /// Lists the submissions of `digest` that were sent to `replica`.
     pub(super) fn list_tickets(&self, digest: Digest, replica: ReplicaId) -> Vec<Ticket> {
         self.submissions

@@ -12,11 +12,11 @@ pub fn create_receipt(cluster: &TestCluster, request: &Request) -> Box<Receipt> 
 }
 
 pub fn certify_outcome(cluster: &TestCluster, request: &Request, outcome: Outcome) -> Box<Receipt> {
-    let entry = Entry::new(request, outcome);
-    let header = BlockHeader {
-        slot: 1,
-        ..create_header(request.id.created_at, std::slice::from_ref(&entry))
-    };
+    certify_entry(cluster, request.id.created_at, Entry::new(request, outcome))
+}
+
+pub fn certify_entry(cluster: &TestCluster, height: Height, entry: Entry) -> Box<Receipt> {
+    let header = BlockHeader { slot: 1, ..create_header(height, std::slice::from_ref(&entry)) };
     let signatures = (cluster
         .committee
         .get_ids()

@@ -63,8 +63,9 @@ pub(super) fn plan_load(plan: &Plan) -> Vec<LoadPlan> {
         true => (MAX_RATE_PER_PRIORITIZED_THREAD, count_cores().div_ceil(2)),
         false => (MAX_RATE_PER_THREAD, count_cores()),
     };
-    let thread_count =
-        ((plan.compute_peak_rate() / thread_rate).ceil() as usize).clamp(1, max_thread_count);
+    // A payment in two phases has a second receipt.
+    let receipt_rate = plan.compute_peak_rate() * (1.0 + plan.scenario.workload.two_phase_fraction);
+    let thread_count = ((receipt_rate / thread_rate).ceil() as usize).clamp(1, max_thread_count);
     let threads_per_process = thread_count.div_ceil(process_count);
     // Every thread gets a share of each large bank, so one replica's failover saturates none.
     let mut threads = vec![Vec::new(); process_count * threads_per_process];

@@ -175,6 +175,8 @@ pub(super) fn perform_action(
                 send_reply(world, index, connection, ServerMessage::Receipt(Box::new(receipt)))?;
             }
         }
+        // Simulated terminals ask for them.
+        Action::Resolutions { .. } => {}
         Action::Certified(certified) => {
             world.trace_event(index, format_args!("certifies {:?}", certified.block.header));
             if let Some(record) = certified.block.decision.get_record() {

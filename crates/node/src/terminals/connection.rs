@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncWrite, AsyncWriteExt};
@@ -15,7 +16,7 @@ use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
     CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
-    Height, Refusal, decode_client_message,
+    Height, RESOLUTION_CLIENT_PROTOCOL, Refusal, decode_client_message,
 };
 
 use super::datagram_path::DatagramPath;
@@ -52,9 +53,10 @@ pub(crate) fn create_acceptor(
 ) -> Result<TlsAcceptor, NetworkError> {
     let mut config = tls::create_server_config(transport_seed)?;
     if accepts_datagrams {
-        config
-            .alpn_protocols
-            .extend([DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL].map(Vec::from));
+        config.alpn_protocols.extend(
+            [RESOLUTION_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL]
+                .map(Vec::from),
+        );
     }
     config.alpn_protocols.extend([CLIENT_PROTOCOL, ARCHIVE_PROTOCOL].map(Vec::from));
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
@@ -159,12 +161,16 @@ impl ClientPort {
         if tls_session.alpn_protocol().is_some() {
             *session.next_notice_at.lock() = 0;
         }
-        if let Some(protocol @ (DETACHABLE_CLIENT_PROTOCOL | DATAGRAM_CLIENT_PROTOCOL)) =
-            tls_session.alpn_protocol()
+        if let Some(
+            protocol @ (RESOLUTION_CLIENT_PROTOCOL
+            | DETACHABLE_CLIENT_PROTOCOL
+            | DATAGRAM_CLIENT_PROTOCOL),
+        ) = tls_session.alpn_protocol()
             && let Some(secret) = SessionSecret::export_secret(tls_session)
         {
             let (is_version_3, replies) =
-                (protocol == DETACHABLE_CLIENT_PROTOCOL, self.sessions.replies.clone());
+                (protocol != DATAGRAM_CLIENT_PROTOCOL, self.sessions.replies.clone());
+            session.expects_resolutions.store(protocol == RESOLUTION_CLIENT_PROTOCOL, Relaxed);
             let path = DatagramPath::new(&secret, address, is_version_3, replies);
             self.sessions.attach_datagram_path(session, path);
         }

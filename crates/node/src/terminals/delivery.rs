@@ -13,6 +13,7 @@ const SHORT_RECEIPT_BYTES: usize = 512;
 pub(crate) enum Reply {
     Message { connection: ConnectionId, message: ServerMessage },
     Receipts { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
+    Resolutions { block: Arc<CertifiedBlock>, recipients: Vec<(ConnectionId, u32)> },
     Bank { connection: ConnectionId, bank: wulan_types::BankId },
     Assignment { connection: ConnectionId, reader: Reader },
 }

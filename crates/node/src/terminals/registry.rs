@@ -297,6 +297,20 @@ impl SessionRegistry {
             Reply::Assignment { connection, reader } => {
                 self.table.lock().find_session(connection).inspect(|own| own.set_reader(reader));
             }
+            Reply::Resolutions { block, recipients } => {
+                let table = self.table.lock();
+                for (connection, index) in recipients {
+                    let session = table.find_session(connection);
+                    if let Some(session) =
+                        session.filter(|own| own.expects_resolutions.load(Relaxed))
+                    {
+                        session.push_stream_delivery(Delivery::Receipt {
+                            block: block.clone(),
+                            index,
+                        });
+                    }
+                }
+            }
             Reply::Receipts { block, recipients } => {
                 self.push_deliveries(recipients.iter().map(|&(connection, index)| {
                     (connection, Delivery::Receipt { block: block.clone(), index })

@@ -1,7 +1,7 @@
 //! The state of one connection that other threads share.
 
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -56,6 +56,8 @@ pub(crate) struct Session {
     pub(super) next_notice_at: Mutex<Micros>,
     monitor: Arc<Mutex<PortMonitor>>,
     pub(super) datagram_path: OnceLock<DatagramPath>,
+    /// Whether the terminal has offered [`wulan_types::RESOLUTION_CLIENT_PROTOCOL`].
+    pub(super) expects_resolutions: AtomicBool,
     outbox: Mutex<Outbox>,
     change: Notify,
     unverified_count: AtomicUsize,
@@ -85,6 +87,7 @@ impl Session {
             next_notice_at: Micros::MAX.into(),
             monitor,
             datagram_path: OnceLock::new(),
+            expects_resolutions: AtomicBool::new(false),
             outbox: Mutex::default(),
             change: Notify::new(),
             unverified_count: AtomicUsize::new(0),

@@ -124,6 +124,23 @@ impl Connection {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn resolution_is_sent_only_to_a_terminal_that_expects_it() {
+    let port = Port::start_port(ClientPortConfig::default());
+    let [resolved, later] = [1, 2].map(|nonce| port.fixture.sign_request(nonce, 0));
+    for (protocol, expected) in
+        [(RESOLUTION_CLIENT_PROTOCOL, &resolved), (DETACHABLE_CLIENT_PROTOCOL, &later)]
+    {
+        let mut connection = port.open_connection_with(vec![protocol.to_vec()]).await;
+        connection.send_requests(std::slice::from_ref(&later)).await;
+        let (id, _) = port.wait_for_requests(1).remove(0);
+        let block = create_block(1, std::slice::from_ref(&resolved));
+        port.sessions.deliver_reply(Reply::Resolutions { block, recipients: vec![(id, 0)] });
+        port.send_receipts(id, 2, std::slice::from_ref(&later));
+        assert_eq!(connection.read_message().await.unwrap().get_digest(), expected.digest);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn requests_arrive_in_any_fragments_and_receipts_share_their_certificate() {
     let port = Port::start_port(ClientPortConfig::default());
     let mut connection = port.open_connection().await;

@@ -9,6 +9,7 @@ mod query_queue;
 mod quotas;
 mod read_queue;
 mod request_index;
+mod reservation_waiters;
 mod resolution_queue;
 mod speculation_queue;
 #[cfg(test)]
@@ -32,6 +33,7 @@ use self::read_queue::ReadQueue;
 pub use self::read_queue::{ARCHIVE_READ_THREADS, DISK_READ_THREADS};
 pub(crate) use self::read_queue::{Interruption, ReadUsage};
 use self::request_index::RequestIndex;
+use self::reservation_waiters::ReservationWaiters;
 use self::resolution_queue::ResolutionQueue;
 pub(crate) use self::speculation_queue::Speculation;
 use self::speculation_queue::SpeculationQueue;
@@ -95,6 +97,7 @@ pub(crate) struct TerminalService {
     reads: ReadQueue,
     feeds: FeedQueue,
     resolution_queue: ResolutionQueue,
+    reservation_waiters: ReservationWaiters,
     pub held_requests: RequestIndex,
 }
 
@@ -155,6 +158,7 @@ impl TerminalService {
     pub fn refuse_all_pending(&mut self, context: &mut Context) {
         wulan_types::mark_coverage("snapshot_refuses_pending_requests", !self.pending.is_empty());
         self.speculative_plans.refuse_queries(context);
+        self.reservation_waiters = ReservationWaiters::default();
         while let Some((_, digest)) = self.arrivals.pop_front() {
             self.refuse_pending(context, digest, Refusal::NotReady);
         }
@@ -213,7 +217,7 @@ impl TerminalService {
         id: RequestId,
         bank: BankId,
     ) -> Result<(), Refusal> {
-        let Some(block) = self.find_recent_block(height) else {
+        let Some(block) = self.find_recent_block(height).cloned() else {
             let kind = ReadKind::Receipt { height, id, is_query: false };
             let read = Read::new(connection, digest, Reader { bank, is_repeat: true }, kind);
             return self.reads.submit_read(context, read);
@@ -222,6 +226,7 @@ impl TerminalService {
         context
             .actions
             .push(Action::Receipts { block: block.clone(), recipients: vec![(connection, index)] });
+        self.follow_repeated_receipt(context, &block, (connection, index));
         Ok(())
     }
 
@@ -259,9 +264,13 @@ impl TerminalService {
             let waiters = self.take_waiters(&entry.request_digest);
             recipients.extend(waiters.map(|connection| (connection, index)));
         }
+        for &recipient in &recipients {
+            self.reservation_waiters.add_waiter(context, block, recipient);
+        }
         if !recipients.is_empty() {
             context.actions.push(Action::Receipts { block: block.clone(), recipients });
         }
+        self.reservation_waiters.send_resolutions(context, block);
         for &(digest, reason) in refusals {
             let copy = self.replace_copy(&digest, None);
             match (self.pending.get_mut(&digest).filter(|_| reason == Refusal::Busy), copy) {

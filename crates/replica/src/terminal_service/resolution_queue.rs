@@ -79,6 +79,15 @@ impl TerminalService {
         }
     }
 
+    /// Returns the position of the resolution of `reservation`, if a recent block has it.
+    pub(super) fn find_recent_resolution(
+        &mut self,
+        reservation: EntryPosition,
+    ) -> Option<EntryPosition> {
+        self.index_resolutions();
+        self.resolution_queue.resolutions.get(&reservation).copied()
+    }
+
     fn collect_resolutions(
         &self,
         reservations: &[EntryPosition],

@@ -197,6 +197,41 @@ impl Fixture {
 }
 
 #[test]
+fn resolution_follows_each_receipt_of_its_reservation() {
+    let mut fixture = Fixture::new();
+    let request = fixture.sign_request((0, 0), 0, b"");
+    assert!(fixture.submit_request(1, &request));
+    let Fixture { mut context, mut terminal_service, .. } = fixture;
+    let account = AccountId { bank: BankId(0), number: 0 };
+    let transfer = ReferencedTransfer::new(account, account, 1, "INV".parse().unwrap(), &[]).into();
+    let reservation = EntryPosition { height: 1, index: 0 };
+    let operation =
+        Operation::Resolution(ResolvedReservation { reservation, reason: None, transfer }.into());
+    let entries = [
+        Entry::new(&request, Outcome::Reserved { deadline: 0 }),
+        Entry { operation, ..Entry::new(&request, Outcome::Settled) },
+    ];
+    for (height, entry) in (1..).zip(entries) {
+        let block = testing::create_bare_block(height, vec![entry]);
+        let certificate = BlockCertificate { header: block.header.clone(), signatures: Vec::new() };
+        let block = CertifiedBlock::new(block.into(), certificate).into();
+        terminal_service.handle_certified(&mut context, &block, &[]);
+        // A repeat arrives before the resolution, and one after it.
+        terminal_service
+            .send_stored_receipt(&mut context, 1 + height, request.digest, 1, request.id, BankId(0))
+            .unwrap();
+    }
+    let get_recipients = |action: &Action| match action {
+        Action::Resolutions { block, recipients } => {
+            Some((block.block.header.height, recipients.clone()))
+        }
+        _ => None,
+    };
+    let pushes = Vec::from_iter(context.actions.iter().filter_map(get_recipients));
+    assert_eq!(pushes, [(2, vec![(1, 0), (2, 0)]), (2, vec![(3, 0)])]);
+}
+
+#[test]
 fn terminals_and_foreign_banks_are_rate_limited() {
     let mut fixture = Fixture::new();
     let mut count_for_bank =
