@@ -184,6 +184,22 @@ fn payees_answer_every_reservation_although_a_replica_crashes() {
     assert_eq!(phase["saved"], phase["offered"]);
 }
 
+/// The largest bank's gateway has over 100 payments in flight, so it bundles them.
+#[test]
+fn feeds_archives_and_audits_follow_gateways_although_a_replica_is_wiped() {
+    let lab = Lab::new(8, r#"{ kind = "wipe", replicas = [1], at_s = 2, for_s = 1 }"#);
+    let path = lab.0.path().join("scenario.toml");
+    let mix = "back_office = { retention_s = 60, day_s = 4 }
+               workload = { gateway_fraction = 1.0, bank_zipf = 2.0, follows_feeds = true,";
+    let scenario = std::fs::read_to_string(&path).unwrap().replace("= 300", "= 1024");
+    let scenario =
+        scenario.replace("rate = 50", "rate = 400").replace("rtt_ms = 20", "rtt_ms = 200");
+    std::fs::write(path, scenario.replace("workload = {", mix)).unwrap();
+    lab.spawn_run("out", "--policy fixed:pbft:coded").assert_success();
+    let summary = lab.read_summary("out");
+    assert!(summary["days"][0]["statement_row_count"].as_u64() > Some(0), "{summary}");
+}
+
 /// Returns the days of a run with a back office.
 fn run_back_office(duration_s: u32) -> Vec<Value> {
     let lab = Lab::new(duration_s, r#"{ kind = "wipe", replicas = [1], at_s = 6, for_s = 1 }"#);

@@ -187,6 +187,30 @@ fn payees_decode_from_exactly_enough_shards_when_the_owners_refuse() {
     assert!(shard_count > 0);
 }
 
+/// No payee gets a copy, and only members 0 to 2 answer.
+#[test]
+fn payees_decode_their_payments_from_the_shards_of_bundles() {
+    let (mut plan, mut bundle_shard_count) = (create_repair_plan(2 * SECOND), 0);
+    (plan.scenario.workload.gateway_fraction, plan.bundles_eagerly) = (1.0, true);
+    plan.scenario.phases[0].rate = Rate::Constant(300.0);
+    mark_byzantine(&mut plan, &[5, 6]);
+    add_idle_phase(&mut plan, 10.0);
+    run_and_check_caches(&plan, |transit| {
+        let Some(payloads) = get_payloads(transit) else { return };
+        for payload in payloads {
+            if let Some(Payload::Shards(records)) = payload {
+                bundle_shard_count += records.iter().filter(|own| own.get_bytes()[0] == 0).count();
+            }
+        }
+        if transit.from > 2
+            && let PeerMessage::TransferResponse { response, .. } = &mut transit.message
+        {
+            *response = TransferResponse::Unavailable;
+        }
+    });
+    assert!(bundle_shard_count > 0);
+}
+
 /// Returns how many batches, and how many payloads, `forger` has replaced with member 0's shard form.
 fn run_with_foreign_shard_forms(forger: u16) -> [usize; 2] {
     let mut plan = create_repair_plan(6 * SECOND);

@@ -41,10 +41,13 @@ impl Reporter {
         if state.get_policy().quota_bytes.is_none() {
             return;
         }
-        for request in batch.list_full_requests() {
+        for request in batch.list_signed_requests() {
             if let Some(bank) = keys.find_owner(&request.id.terminal) {
-                *self.bank_bytes.entry(bank).or_default() +=
-                    estimate_stored_bytes(batch, request.get_bytes().len(), 1);
+                *self.bank_bytes.entry(bank).or_default() += estimate_stored_bytes(
+                    batch,
+                    request.get_bytes().len(),
+                    request.list_payments().len(),
+                );
             }
         }
     }

@@ -84,8 +84,10 @@ impl MissingPayload {
         // The owner sends single requests whole, but only the shards of a share.
         let is_whole = self.holders.contains(peer) && !self.key.request_indexes.is_empty();
         let shard_count = self.required_shard_count.filter(|_| !is_whole);
+        let covered_count = self.selection.get_covered_count().max(self.request_count);
+        let covered_bytes = self.byte_count * covered_count.max(1) / self.request_count.max(1);
         shard_count.map_or(self.byte_count, |count| {
-            self.byte_count / count + SHARD_OVERHEAD_BYTES * self.request_count
+            covered_bytes / count + SHARD_OVERHEAD_BYTES * covered_count
         })
     }
 

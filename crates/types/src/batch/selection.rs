@@ -15,9 +15,15 @@ pub struct RequestSelection {
     checks: Vec<Option<SignatureCheck>>,
     /// Of the results of [`Batch::select_shards`].
     record_digests: Vec<Digest>,
+    covered_count: usize,
 }
 
 impl RequestSelection {
+    /// Returns how many requests its shards cover. That includes the other payments of a bundle.
+    pub fn get_covered_count(&self) -> usize {
+        self.covered_count
+    }
+
     /// Returns whether `requests` are the selected ones, with the signatures that the batch has.
     pub fn matches_requests(&self, requests: &[Request]) -> bool {
         requests.iter().map(|request| &request.digest).eq(&self.digests)
@@ -78,6 +84,7 @@ impl Batch {
             selection.checks.push(self.create_item_check(item));
             if index >= std::mem::replace(&mut end, item.get_indexes().end) {
                 selection.record_digests.push(self.get_record_digest(item));
+                selection.covered_count += item.get_indexes().len();
             }
         }
         selection
