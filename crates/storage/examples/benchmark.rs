@@ -241,6 +241,7 @@ fn main() -> Result<()> {
     let config = StorageConfig { direct_io: !arguments.buffered, ..StorageConfig::default() };
     let recovery = Recovery::open_directory(directory.path(), CLUSTER_ID, 0, config.clone())?;
     let (store, (sender, syncs)) = (recovery.get_store(), crossbeam_channel::unbounded());
+    store.require_rules_version(wulan_types::LATEST_RULES_VERSION)?;
     let log =
         recovery.start_log(Box::new(move |count| drop(sender.send((count, Instant::now())))))?;
 

@@ -131,8 +131,12 @@ impl Batch {
         }
     }
 
-    fn parse_records(&self) -> impl Iterator<Item = Result<RequestRecord<'_>, DecodeError>> {
+    pub(super) fn parse_records(
+        &self,
+        omits_salts: bool,
+    ) -> impl Iterator<Item = Result<RequestRecord<'_>, DecodeError>> {
         let (mut reader, mut spans, mut count) = (self.create_reader(), &self.bundles[..], 0);
+        reader.omits_salts = omits_salts;
         let (records, error) = match self.split_bundle_contents() {
             Ok((_, records)) => (records, None),
             Err(error) => (&[][..], Some(Err(error))),
@@ -154,7 +158,7 @@ impl Batch {
 
     /// Lists the record of each of `requests`. The compact form yields nothing.
     pub(crate) fn list_records(&self) -> impl Iterator<Item = RequestRecord<'_>> {
-        self.parse_records().map_while(Result::ok)
+        self.parse_records(false).map_while(Result::ok)
     }
 
     /// Groups `records`, which has one for each of `requests`, by their signatures.
@@ -188,7 +192,7 @@ impl Batch {
     fn verify_signed_requests(&mut self) -> Result<usize, DecodeError> {
         // The records borrow this copy, which shares the bytes.
         let source = self.clone();
-        let records: Vec<_> = source.parse_records().collect::<Result<_, _>>()?;
+        let records: Vec<_> = source.parse_records(false).collect::<Result<_, _>>()?;
         let requests = records.iter().zip(compute_digests(&records)?);
         self.set_requests(
             requests.map(|(record, digest)| record.create_compact_request(digest)).collect(),

@@ -18,6 +18,7 @@ impl Batch {
                 requests.iter().map(|request| (request.id, request.operation.clone())),
             ));
         }
-        Ok(batch.list_records().map(|record| (record.fields.id, record.fields.operation)).collect())
+        let records = batch.parse_records(true);
+        records.map(|record| record.map(|own| (own.fields.id, own.fields.operation))).collect()
     }
 }

@@ -101,11 +101,6 @@ fn parse_account(rest: &mut &[u8]) -> Result<AccountId, DecodeError> {
     Ok(AccountId { bank: BankId(parse_varint(rest)?), number: parse_varint(rest)? })
 }
 
-/// Returns the salt if `operation` determines it. A record then omits it.
-fn derive_salt(id: &RequestId, operation: &Operation) -> Option<Salt> {
-    operation.get_remittance_digest().map(|digest| compute_salt(id, digest))
-}
-
 /// Encodes the records of one batch in order.
 #[derive(Default)]
 pub(crate) struct RecordWriter {
@@ -241,6 +236,8 @@ pub(crate) struct RecordReader<'c> {
     terminals: Vec<PublicKey>,
     cluster_id: Digest,
     remittance_length: u32,
+    /// Leaves a derived salt zero, which saves its hash where only the fields are read.
+    pub omits_salts: bool,
 }
 
 impl<'c> RecordReader<'c> {
@@ -392,7 +389,11 @@ impl<'c> RecordReader<'c> {
         let (code, index) = (self.shard)
             .filter(|&(code, index)| usize::from(index) < code.get_shard_count())
             .ok_or_else(|| DecodeError("a shard has no index below shard_count".into()))?;
-        let salt = derive_salt(id, operation).map_or_else(|| Salt::deserialize(rest), Ok)?;
+        let salt = match operation.get_remittance_digest() {
+            None => Salt::deserialize(rest)?,
+            Some(_) if self.omits_salts => Salt::default(),
+            Some(digest) => compute_salt(id, digest),
+        };
         match (kind, is_bundled) {
             (SHARD_CONTENT, false) => {
                 let bytes = split_field(rest, "branch", code.get_branch_length(length))?;
