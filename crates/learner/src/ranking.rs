@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use borsh::{BorshDeserialize, BorshSerialize};
 use wulan_types::{
     Alarm, DecisionInput, Epoch, EpochConfiguration, LeaderDelay, LeaderFailure, Reason, ReplicaId,
-    get_fault_bound, get_quorum,
+    Rules, get_fault_bound, get_quorum,
 };
 
 use crate::arm::Arm;
@@ -117,6 +117,8 @@ pub(crate) enum LeaderRank {
     Excluded {
         until: Epoch,
     },
+    /// Most members get no votes from it. An excluded leader may have been framed, but this one not.
+    Mute,
     /// Unresponsive, or just replaced.
     Unavailable,
     /// A proven equivocator, or a member that may not vote yet.
@@ -307,6 +309,7 @@ impl MemberRecords {
         input: &DecisionInput,
         conditions: Option<&Conditions>,
         leader: ReplicaId,
+        rules: Rules,
     ) -> Vec<LeaderRank> {
         let typical_delay = compute_median(self.voter_delays_us.iter().copied());
         let round_trip_us = conditions.map_or(0, |conditions| conditions.round_trip_us);
@@ -322,6 +325,11 @@ impl MemberRecords {
                 || is_live.is_some_and(|is_live| !is_live[member])
             {
                 LeaderRank::Unavailable
+            } else if rules.ranks_mute_members_last
+                && self.voter_delays_us[member] == MAX_DELAY_US
+                && MAX_DELAY_US > delay_limit
+            {
+                LeaderRank::Mute
             } else if record.exclusion.ends_in > input.epoch {
                 LeaderRank::Excluded { until: record.exclusion.ends_in }
             } else if self.voter_delays_us[member] > delay_limit

@@ -76,6 +76,8 @@ pub struct Rules {
     pub shortens_key_grace_period: bool,
     /// A batch is certified by a quorum of announcements instead of acks, and no shard of an available one is decoded.
     pub announces_available_batches: bool,
+    /// A member that sends no votes ranks below an excluded leader.
+    pub ranks_mute_members_last: bool,
     /// Lanes may order bundles, which earlier releases cannot decode.
     pub permits_bundles: bool,
 }
@@ -106,6 +108,7 @@ impl Rules {
             records_agent_changes: version >= 7,
             shortens_key_grace_period: version >= 7,
             announces_available_batches: version >= 7,
+            ranks_mute_members_last: version >= 7,
             permits_bundles: version >= 7,
         }
     }

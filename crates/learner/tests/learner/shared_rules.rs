@@ -147,6 +147,16 @@ fn excluded_leader_ranks_behind_a_slow_voter() {
 }
 
 #[test]
+fn mute_member_ranks_behind_an_excluded_leader_from_rules_version_7() {
+    for (version, expected) in [(6, [3, 5]), (7, [5, 3])] {
+        let mut fixture = Fixture::create_with_rules(PBFT, NEAR, version);
+        fixture.decide_with(|input| input.alarms.push(Alarm::SlowLeader(5)));
+        let next = &fixture.run_altered_epochs(5, |_, report| report.vote_lag_us[3] = u32::MAX)[4];
+        assert_eq!(next.leader_order[29..], expected);
+    }
+}
+
+#[test]
 fn censor_cannot_put_its_colluders_at_the_front() {
     let mut fixture = Fixture::new(PBFT, NEAR);
     fixture.run_epochs(2);
