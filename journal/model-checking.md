@@ -49,6 +49,8 @@ Times are from one run on a shared, saturated AMD EPYC machine: on one thread in
 |---|---|---|---|---|---|---|
 | `lane` | 4 | | 2 | 201,904 | 1.4 | Yes |
 | | 4 | | 3 | 1,394,000 | 8 | |
+| `announcements` | 4 | | 2 | 175,830 | 1.6 | Yes |
+| | 7 | | 0 | 1,992 | 0.1 | Yes |
 | `slot` | 4 | 3 | 1 | 581,905 | 7 | Yes |
 | | 4 | 2 | 2 | 60,960 | 0.4 | Yes |
 | | 4 | 4 | 0 | 2,986,511 | 17 | |

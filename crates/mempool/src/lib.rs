@@ -19,6 +19,7 @@ mod propagation;
 mod rate;
 mod replication;
 mod request_index;
+mod stall_monitor;
 mod timing;
 
 use std::sync::Arc;

@@ -61,17 +61,24 @@ impl ProgressClock {
 
 /// A penalty period that grows with each repeated failure.
 #[derive(Clone, Default)]
-pub struct Penalty {
+pub struct Penalty<
+    const MIN_DURATION: Micros = SECOND,
+    const MAX_DURATION: Micros = { 64 * SECOND },
+> {
     duration: Micros,
     ends_at: Micros,
 }
 
-impl Penalty {
-    const MIN_DURATION: Micros = SECOND;
-    const MAX_DURATION: Micros = 64 * SECOND;
-
+impl<const MIN_DURATION: Micros, const MAX_DURATION: Micros> Penalty<MIN_DURATION, MAX_DURATION> {
     pub fn is_active(&self, now: Micros) -> bool {
         now < self.ends_at
+    }
+
+    /// Makes a running period start again at `now`.
+    pub fn restart_period(&mut self, now: Micros) {
+        if self.is_active(now) {
+            self.ends_at = now + self.duration;
+        }
     }
 
     /// Starts a period, unless one is running. It is four times as long as the previous one, unless
@@ -81,11 +88,8 @@ impl Penalty {
             return;
         }
         let is_repeated = now < self.ends_at + 2 * self.duration;
-        self.duration = if is_repeated {
-            (4 * self.duration).min(Self::MAX_DURATION)
-        } else {
-            Self::MIN_DURATION
-        };
+        self.duration =
+            if is_repeated { (4 * self.duration).min(MAX_DURATION) } else { MIN_DURATION };
         self.ends_at = now + self.duration;
     }
 }

@@ -84,11 +84,12 @@ fn faulty_lane_is_dropped_within_three_epochs_and_no_leader_is_barred() {
 }
 
 #[test]
-fn lane_whose_links_are_slow_is_dropped_and_still_ordered() {
+fn distant_lane_with_late_rounds_is_dropped_and_still_ordered() {
     let mut plan = create_wide_area_plan(7, Policy::Fixed(Leaderless), 6 * SECOND);
     plan.scenario.sites = toml::from_str("near = [0, 1, 2, 3, 4, 5]\nfar = [6]").unwrap();
     let link = toml::from_str("between = ['near', 'far']\nrtt_ms = 260").unwrap();
     plan.scenario.phases[0].links.push(link);
+    add_disruption(&mut plan, 0..6 * SECOND, create_fault(FaultKind::SlowRounds, &[6]));
     let outcome = run_checked(&plan);
     let mut blocks =
         outcome.chain.iter().filter(|block| block.get_ordering_protocol() == Leaderless);

@@ -79,10 +79,12 @@ impl Lane {
             return;
         }
         let timing = &context.timing;
+        // A correct acker is known, and no copy is on its way.
+        let is_immediate = need >= Need::WeaklyCertified && self.is_withholding(context.now);
         let delay = if need == Need::Announced {
             // The transport's own retransmission is faster than a fetch from the owner.
             timing.get_fetch_timeout(1)
-        } else if self.is_withholding(context.now) {
+        } else if is_immediate {
             0
         } else {
             timing.get_fetch_delay()
@@ -91,10 +93,11 @@ impl Lane {
         if missing.need >= Some(need) {
             return;
         }
-        // A fetch that went only to the owner says nothing about the ackers.
+        // A fetch that went to the owner, or preceded the acks, says nothing about the ackers.
         if missing.fetch.attempt_count == 0
             || missing.need == Some(Need::Announced)
             || missing.fetch.sources == [owner]
+            || (is_immediate && missing.need == Some(Need::Proposed))
         {
             missing.fetch.due_at = missing.fetch.due_at.min(context.now + delay);
             missing.fetch.attempt_count = 0;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use wulan_types::{Micros, Tip};
 
-use super::tip_queue::TipQueue;
+use super::tip_queue::{TimedTip, TipQueue};
 use crate::rate::Penalty;
 
 const MAX_UNCONFIRMED_PROPOSALS: usize = 32;
@@ -29,6 +29,8 @@ pub struct OrderingState {
     announcement_penalty: Penalty,
     /// The wait for announcements counts only from this time.
     announcements_awaited_at: Micros,
+    /// The position of the latest proposed tip that has caused a penalty.
+    late_position: u64,
 }
 
 impl OrderingState {
@@ -121,18 +123,22 @@ impl OrderingState {
     /// Withdraws optimism if a proposed tip has stayed unavailable for `timeout`, because voters
     /// then had to fetch it.
     pub fn review_optimism(&mut self, now: Micros, timeout: Micros) {
-        if self
-            .optimistic_proposal
-            .take_if(|(_, proposed_at)| now > *proposed_at + timeout)
-            .is_some()
+        if let Some((position, _)) =
+            self.optimistic_proposal.take_if(|(_, proposed_at)| now > *proposed_at + timeout)
         {
+            self.late_position = self.late_position.max(position);
             self.withdraw_optimism(now);
         }
     }
 
+    /// Returns the oldest available tip that is not certified.
+    pub(super) fn find_uncertified_tip(&self) -> Option<TimedTip> {
+        self.available.list_above(self.certified.get_position()).next().copied()
+    }
+
     /// Returns for how long the oldest available tip has waited for its certification, or zero.
     pub fn get_announcement_wait(&self, now: Micros) -> Micros {
-        let oldest = self.available.list_above(self.certified.get_position()).next();
+        let oldest = self.find_uncertified_tip();
         oldest.map_or(0, |entry| now.saturating_sub(entry.time.max(self.announcements_awaited_at)))
     }
 
@@ -145,13 +151,29 @@ impl OrderingState {
     pub fn review_announcements(&mut self, now: Micros, timeout: Micros) {
         if self.get_announcement_wait(now) > timeout {
             wulan_types::mark_coverage("late_announcements_require_certification", true);
+            if !self.needs_certification(now) {
+                let position = self
+                    .proposed_position
+                    .min(self.certified.get_position().max(self.committed_position) + 1);
+                self.late_position = self.late_position.max(position);
+            }
             self.announcement_penalty.record_failure(now);
         }
+    }
+
+    /// Returns whether a proposal is still uncommitted whose tip has caused a penalty.
+    pub fn is_blocking(&self) -> bool {
+        self.late_position > self.committed_position
     }
 
     pub fn restore_optimism(&mut self) {
         self.announcement_penalty = Penalty::default();
         self.optimism_penalty = Penalty::default();
+    }
+
+    /// Keeps optimism withdrawn, so that no stall has to show that the lane is still late.
+    pub fn prolong_optimism_penalty(&mut self, now: Micros) {
+        self.optimism_penalty.restart_period(now);
     }
 
     pub fn withdraw_optimism(&mut self, now: Micros) {
@@ -161,6 +183,7 @@ impl OrderingState {
     pub fn forget_cuts(&mut self, executed_position: u64) {
         self.proposed_position = executed_position;
         self.committed_position = executed_position;
+        self.late_position = 0;
         self.unconfirmed_proposals.clear();
     }
 

@@ -70,6 +70,21 @@ impl Lane {
         tips
     }
 
+    /// Restarts a long wait for announcements if every responsive member has acked the oldest uncertified
+    /// tip. No voter lacks it then, so the announcements were merely lost.
+    pub fn excuse_late_announcements(&mut self, context: &Context) {
+        let ordering = &mut self.ordering;
+        if ordering.get_announcement_wait(context.now) > context.get_announcement_timeout()
+            && let Some(oldest) = ordering.find_uncertified_tip()
+            && let Some(pending) = self.batches.get(&oldest.tip)
+            && let ackers = pending.get_ackers(context)
+            && (context.keyring.get_peers())
+                .all(|peer| ackers.contains(peer) || context.now >= context.get_silence_time(peer))
+        {
+            ordering.restart_announcement_wait(context.now);
+        }
+    }
+
     /// Draws the conclusions from a new statement for `tip`.
     pub(super) fn review_support(&mut self, context: &mut Context, tip: Tip) {
         let Some(support) = self.find_support_mut(tip) else { return };

@@ -97,7 +97,7 @@ impl Mempool {
     fn awaits_announcements(&self, peer: ReplicaId, lane: &Lane) -> bool {
         self.context.inputs.leader == Some(peer)
             || lane.tags.has_digest_request(self.context.now, peer)
-            || lane.ordering.needs_certification(self.context.now)
+            || self.needs_certification(lane)
     }
 
     pub(super) fn repeat_all_announcements(&mut self, peer: ReplicaId) {

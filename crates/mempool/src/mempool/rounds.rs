@@ -27,7 +27,7 @@ impl Mempool {
         let choose_tip = |lane: &Lane| {
             let tip = if lane.owner != self.context.keyring.own_id {
                 let age = get_citation_age(lane.owner).max(self.get_lane_delay(lane));
-                let must_be_certified = lane.ordering.needs_certification(now);
+                let must_be_certified = self.needs_certification(lane);
                 lane.ordering.find_quorum_tip(now.checked_sub(age)?, must_be_certified)?
             } else if is_backlogged {
                 lane.ordering.find_quorum_tip(now, false)?

@@ -82,8 +82,14 @@ fn leader_stops_proposing_a_lane_whose_acks_only_it_gets() {
     fixture.receive_ack(2, share.id);
     fixture.store_batch(&share);
     assert_eq!(fixture.get_proposal_tip(false), share.id.get_tip());
+    // While member 3 is silent, no voter lacks the batch.
+    fixture.run_iteration(SECOND);
+    assert_eq!(fixture.get_proposal_tip(false), share.id.get_tip());
     for _ in 0..100 {
-        fixture.run_iteration(100 * MILLISECOND);
+        fixture.now += 100 * MILLISECOND;
+        let status = Message::from_acks(Vec::new(), 0, LaneStatus::default());
+        fixture.mempool.handle_message(fixture.now, 3.into(), status);
+        fixture.run_iteration(0);
         assert_eq!(fixture.get_proposal_tip(false), Tip::default());
     }
 }
