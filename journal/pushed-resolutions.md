@@ -28,8 +28,17 @@ So the client asks the next replica once a second about all overdue results toge
 
 ## Measurements
 
-The gain has not been measured on idle cores. On contended cores, later runs saved only 1,300 to 4,600 a second, which says nothing about the change.
-Two of them failed the lab's check for rows without a readable remittance, with latencies above their retention of 10 s. Pruning of the reservation's block would explain that, but it was not confirmed.
+One run each, with 4 replicas and 3,000 terminals on 3 cores that were fully used, a round trip of 50 ms and feeds followed. The build with pushes has debug assertions and other changes too.
+
+| Offered a second | Build | Saved a second | p50 and p99, ms | Packets for each payment | Load threads, µs for each payment |
+|---|---|---|---|---|---|
+| 6,000 | 0.6.0 | 4,984 | 909, 3,473 | 5.3 | 121 |
+| 6,000 | Pushes | 5,593 | 619, 1,655 | 4.4 | 103 |
+| 12,000 | 0.6.0 | 3,787 | 12,911, 27,787 | | |
+| 12,000 | Pushes | 4,052 | 14,942, 21,234 | | |
+
+So pushes lower the cost, and an overload still lowers the goodput. With a retention of 10 s, such overloads fail the lab's check for readable remittances, in 0.6.0 too, and with 120 s they pass:
+a reservation's remittance is pruned before the feed reaches its resolution.
 
 ## What remains
 
