@@ -79,7 +79,9 @@ impl Socket {
         socket.bind(&address.into())?;
         let state = UdpSocketState::new((&socket).into())?;
         // Without this, Linux reports success for a packet that the interface's queue has dropped.
-        state.enable_transport_errors((&socket).into())?;
+        if let Err(error) = state.enable_transport_errors((&socket).into()) {
+            tracing::warn!(%error, "cannot enable the reports of dropped packets");
+        }
         Ok(Self { socket: socket.into(), state, probed_at: Instant::now() })
     }
 

@@ -120,3 +120,23 @@ fn icmp_report_about_one_peer_loses_no_packet_of_another() {
     (0..10).for_each(|_| assert_eq!(receiver.recv(&mut [0; 64]).unwrap(), FRAMES.len()));
     assert_eq!(sockets.get_statistics().failed_send_count, 0);
 }
+
+#[cfg(target_os = "linux")]
+#[test]
+fn failure_of_the_offload_loses_no_packet_and_is_not_final() {
+    // The kernel refuses a send of this many segments, as it does one that a driver cannot split.
+    const SEGMENT_COUNT: usize = 130;
+    let receiver = UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).unwrap();
+    receiver.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+    let listeners =
+        Sockets::bind_listeners((Ipv4Addr::LOCALHOST, 0).into(), &NetworkOptions::default());
+    let mut sockets = listeners.unwrap().remove(0);
+    let initial_count = sockets.get_statistics().max_segment_count;
+    let route = Route { destination: receiver.local_addr().unwrap(), source: None };
+    let packets = &FRAMES.repeat(SEGMENT_COUNT);
+    sockets.send_burst(Burst { route, packets, segment_bytes: FRAMES.len() });
+    (0..SEGMENT_COUNT).for_each(|_| assert_eq!(receiver.recv(&mut [0; 64]).unwrap(), FRAMES.len()));
+    assert_eq!(sockets.get_statistics().max_segment_count, 1);
+    sockets.restore_offload(Instant::now() + std::time::Duration::from_secs(60));
+    assert_eq!(sockets.get_statistics().max_segment_count, initial_count);
+}
