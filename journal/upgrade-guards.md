@@ -23,7 +23,6 @@ So 0.5.0 now upgrades with one stop of all members, or through 0.6.0.
 ## Remaining
 
 - The query for an earlier credit is still a form of `Credit`. Release 0.6.0 knows no other, so a new form would be a second one until the next release.
-- `wulan-client/2+noise` and `LegacyNetPositions` still serve terminals of 0.4.0 and earlier. Removing them deletes about 120 lines.
 - The three formulas stay in their crates. The vectors freeze them there.
 - `ten-members-withhold-metadata.json` runs only under its own rules. Under the rules of version 6 it passes on the data path of 0.6.0, but takes 230 s of an optimised build.
 - Store a sample of format 7 once it is final, with a segment that links to log files.

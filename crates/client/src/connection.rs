@@ -26,9 +26,9 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::codec::{FramedRead, LengthDelimitedCodec};
 use wulan_network::{enable_keepalive, tls};
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
-    MAX_SERVER_MESSAGE_BYTES, Micros, Outcome, PublicKey, RESOLUTION_CLIENT_PROTOCOL, ReplicaId,
-    ServerMessage, decode, encode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, MAX_SERVER_MESSAGE_BYTES,
+    Micros, Outcome, PublicKey, RESOLUTION_CLIENT_PROTOCOL, ReplicaId, ServerMessage, decode,
+    encode_client_message,
 };
 
 use self::datagram_path::DatagramPath;
@@ -230,14 +230,10 @@ impl Task {
         }
         let mut config =
             tls::create_client_config(&self.transport_key.0).map_err(io::Error::other)?;
-        config.alpn_protocols = [
-            RESOLUTION_CLIENT_PROTOCOL,
-            DETACHABLE_CLIENT_PROTOCOL,
-            DATAGRAM_CLIENT_PROTOCOL,
-            CLIENT_PROTOCOL,
-        ]
-        .map(Vec::from)
-        .into();
+        config.alpn_protocols =
+            [RESOLUTION_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL]
+                .map(Vec::from)
+                .into();
         Ok(configs.entry(self.transport_key).or_insert(Arc::new(config)).clone())
     }
 

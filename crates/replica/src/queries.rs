@@ -17,9 +17,8 @@ use wulan_storage::Store;
 use wulan_storage::history::{HistoryReader, ReadError, RequestSearch};
 use wulan_types::{
     Absence, Access, BankId, Block, CertifiedBlock, CertifiedSummary, ClosedDay, Digest,
-    EntryPosition, FeedQuery, Height, Keyring, LEGACY_UNDISCLOSED_POSITION, Micros,
-    NO_EARLIER_CREDIT, PageScope, QueryAnswer, Receipt, Reference, Refusal, RequestId,
-    ServerMessage,
+    EntryPosition, FeedQuery, Height, Keyring, Micros, NO_EARLIER_CREDIT, PageScope, QueryAnswer,
+    Receipt, Reference, Refusal, RequestId, ServerMessage,
 };
 
 use self::feed::FeedRead;
@@ -164,20 +163,14 @@ pub(crate) struct PositionsRead {
     pub height: Height,
     /// Hides the other banks' positions, whose differences between blocks are their payments.
     pub only_bank: Option<BankId>,
-    pub is_legacy: bool,
 }
 
 impl PositionsRead {
     pub fn create_answer(self, block: &Block) -> QueryAnswer {
-        let Self { height, only_bank, is_legacy } = self;
+        let Self { height, only_bank } = self;
         let positions = (0..).zip(&block.net_positions).map(|(bank, &position)| {
             only_bank.is_none_or(|own| own == BankId(bank)).then_some(position)
         });
-        if is_legacy {
-            let positions =
-                positions.map(|position| position.unwrap_or(LEGACY_UNDISCLOSED_POSITION));
-            return QueryAnswer::LegacyNetPositions { height, positions: positions.collect() };
-        }
         QueryAnswer::NetPositions { height, positions: positions.collect() }
     }
 }

@@ -15,10 +15,8 @@ pub const MAX_SERVER_MESSAGE_BYTES: usize = 4 * 1024 * 1024;
 
 /// The ALPN identifier of a terminal that understands [`Notice`].
 pub const CLIENT_PROTOCOL: &[u8] = b"wulan-client/2";
-/// The same for a terminal that also sends datagrams.
-pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/2+noise";
-/// The same for a terminal that also understands [`Notice::Detached`].
-pub const DETACHABLE_CLIENT_PROTOCOL: &[u8] = b"wulan-client/3+noise";
+/// The same for a terminal that also sends datagrams, and understands [`Notice::Detached`].
+pub const DATAGRAM_CLIENT_PROTOCOL: &[u8] = b"wulan-client/3+noise";
 /// The same for a terminal that wants, after the receipt of a reservation, that of its resolution.
 pub const RESOLUTION_CLIENT_PROTOCOL: &[u8] = b"wulan-client/4+noise";
 
@@ -127,7 +125,7 @@ pub enum Notice {
     /// The replica closes the connection, and keeps its datagram session. The digest is zero.
     Detached,
     /// These peers are nearer to the replica than the others, so they make better standbys. It needs
-    /// [`DETACHABLE_CLIENT_PROTOCOL`].
+    /// [`DATAGRAM_CLIENT_PROTOCOL`].
     NearPeers(crate::ReplicaSet),
     /// The replica has dropped the bundle of this payment, and will judge the payment alone.
     BundleDeclined,

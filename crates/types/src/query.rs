@@ -12,8 +12,6 @@ use crate::{
 
 /// The most rows in one page.
 pub const MAX_PAGE_ROWS: u32 = 1_000;
-/// Stands for `None` in [`QueryAnswer::LegacyNetPositions`]. No real position reaches it.
-pub const LEGACY_UNDISCLOSED_POSITION: i128 = i128::MIN;
 /// Denies [`QueryKind::create_earlier_credit`].
 pub const NO_EARLIER_CREDIT: crate::Refusal = crate::Refusal::UnknownAccount;
 /// The most subjects in one [`QueryKind::PaymentStatuses`].
@@ -52,7 +50,7 @@ pub enum QueryKind {
     Statement { account: AccountId, start: EntryPosition, row_limit: u32 },
     /// The debits and credits of all accounts of a bank, from `start` on.
     Feed { bank: BankId, start: EntryPosition, row_limit: u32 },
-    /// `NetPositions`, as terminals of versions 1 and 2 send it.
+    /// Retired: it decodes only so that it can be refused.
     #[doc(hidden)]
     LegacyNetPositions { height: Option<Height> },
     /// Retired: it decodes only so that it can be refused.
@@ -239,11 +237,6 @@ pub enum QueryAnswer {
     Receipt(Box<Receipt>),
     Absence(Signed<Absence>),
     Page(Page),
-    #[doc(hidden)]
-    LegacyNetPositions {
-        height: Height,
-        positions: Vec<i128>,
-    },
     /// At least one of the receipts that the query names. Ask again for the others.
     Receipts(Vec<BlockReceipts>) = 6,
     ClosedDay(Box<ClosedDay>),

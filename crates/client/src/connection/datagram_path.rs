@@ -10,10 +10,7 @@ use tokio_rustls::client::TlsStream;
 use wulan_network::client_datagram::{
     MIN_REPLY_TIMEOUT, SessionId, SessionSecret, TerminalEndpoint, Transmission, is_reset,
 };
-use wulan_types::{
-    ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Micros,
-    RESOLUTION_CLIENT_PROTOCOL,
-};
+use wulan_types::{ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Micros, RESOLUTION_CLIENT_PROTOCOL};
 
 use super::datagram_socket::{DatagramHandler, DatagramSocket};
 use super::{Command, Task};
@@ -42,10 +39,7 @@ impl Task {
     ) -> Option<()> {
         let (socket, session) = stream.get_ref();
         session.alpn_protocol().filter(|&name| {
-            matches!(
-                name,
-                RESOLUTION_CLIENT_PROTOCOL | DETACHABLE_CLIENT_PROTOCOL | DATAGRAM_CLIENT_PROTOCOL
-            )
+            matches!(name, RESOLUTION_CLIENT_PROTOCOL | DATAGRAM_CLIENT_PROTOCOL)
         })?;
         let address = socket.peer_addr().ok()?;
         let socket = self.cluster.connection_pool.get_datagram_socket(address.is_ipv4())?;

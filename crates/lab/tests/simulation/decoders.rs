@@ -110,7 +110,6 @@ fn create_server_messages(keys: &TestCluster, block: &Arc<Block>) -> Vec<ServerM
     let answers = [
         QueryAnswer::Absence(absence),
         QueryAnswer::Page(Page { rows: vec![row; 2], ..Page::default() }),
-        QueryAnswer::LegacyNetPositions { height: 1, positions: block.net_positions.clone() },
         QueryAnswer::NetPositions { height: 1, positions: vec![Some(-1), None] },
     ];
     let others = [

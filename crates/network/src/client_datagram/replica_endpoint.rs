@@ -38,8 +38,6 @@ pub struct ReplicaEndpoint {
     /// The requests whose replies use datagrams, oldest first.
     pending: Vec<DigestPrefix>,
     last_poll_nonce: u32,
-    /// Whether the terminal has offered version 3 of the protocol.
-    pub is_version_3: bool,
     /// That of the latest certificate in a datagram.
     certified_height: Option<Height>,
 }
@@ -47,13 +45,7 @@ pub struct ReplicaEndpoint {
 impl ReplicaEndpoint {
     pub fn new(secret: &SessionSecret) -> Self {
         let session = NoiseSession::create_responder(secret);
-        Self {
-            session,
-            pending: Vec::new(),
-            last_poll_nonce: 0,
-            is_version_3: true,
-            certified_height: None,
-        }
+        Self { session, pending: Vec::new(), last_poll_nonce: 0, certified_height: None }
     }
 
     /// Returns `None` if `datagram` is forged, replayed or malformed.
@@ -105,14 +97,12 @@ impl ReplicaEndpoint {
     pub fn seal_receipt(&mut self, block: &CertifiedBlock, index: u32) -> Option<Vec<Vec<u8>>> {
         let (proof, certificate) = (CompactProof::new(block, index)?, &block.certificate);
         let (height, mut datagrams) = (certificate.header.height, Vec::new());
-        if self.certified_height != Some(height) || !self.is_version_3 {
+        if self.certified_height != Some(height) {
             if let Some(datagram) = self.seal_payload(&(RECEIPT_TAG, &proof, certificate), 0) {
                 self.certified_height = Some(height);
                 return Some(vec![datagram]);
             }
-            let payload = self
-                .is_version_3
-                .then(|| ReplicaPayload::Certificate(certificate.clone().into()))?;
+            let payload = ReplicaPayload::Certificate(certificate.clone().into());
             datagrams.push(self.seal_payload(&payload, 0)?);
             self.certified_height = Some(height);
         }

@@ -282,16 +282,14 @@ fn exchange_datagrams(terminal: &mut TerminalEndpoint, replica: &mut ReplicaEndp
 fn receipts_of_one_block_share_a_certificate_and_survive_its_loss() {
     let cluster = TestCluster::new(4);
     let requests = [1, 2].map(|created_at| create_request(&cluster, created_at));
-    for (is_version_3, entry_count, arrivals, expected_lengths) in [
-        (false, 4_096, &[0, 1][..], &[1_327, 1_327][..]),
-        (true, 4_096, &[0, 1], &[1_327, 438]),
-        (true, 4_096, &[1, 0], &[1_327, 438]),
-        (true, 65_536, &[2, 1, 0], &[926, 566, 566]),
-        (true, 65_536, &[1, 2], &[926, 566, 566]),
+    for (entry_count, arrivals, expected_lengths) in [
+        (4_096, &[0, 1][..], &[1_327, 438][..]),
+        (4_096, &[1, 0], &[1_327, 438]),
+        (65_536, &[2, 1, 0], &[926, 566, 566]),
+        (65_536, &[1, 2], &[926, 566, 566]),
     ] {
         let (mut terminal, mut replica) =
             (TerminalEndpoint::new(0, &SECRET).unwrap(), ReplicaEndpoint::new(&SECRET));
-        replica.is_version_3 = is_version_3;
         exchange_datagrams(&mut terminal, &mut replica);
         for request in &requests {
             assert!(terminal.try_send_message(0, &ClientMessage::Request(request.clone()), None));

@@ -2,9 +2,8 @@
 
 use serde::Serialize;
 use wulan_types::{
-    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, LEGACY_UNDISCLOSED_POSITION, Outcome,
-    Page, QueryAnswer, Receipt, Refusal, Rejection, ServerMessage, Signed, StatementSummary,
-    TablePage, encode,
+    Absence, BlockReceipts, ClosedDay, EntryPosition, Height, Outcome, Page, QueryAnswer, Receipt,
+    Refusal, Rejection, ServerMessage, Signed, StatementSummary, TablePage, encode,
 };
 
 /// The reply to one request or query.
@@ -185,14 +184,6 @@ impl ApiResult {
                     .map(|position| position.as_ref().map(i128::to_string))
                     .collect(),
             },
-            QueryAnswer::LegacyNetPositions { height, positions } => {
-                let positions = (positions.into_iter())
-                    .map(|position| (position != LEGACY_UNDISCLOSED_POSITION).then_some(position));
-                Self::from_answer(QueryAnswer::NetPositions {
-                    height,
-                    positions: positions.collect(),
-                })
-            }
         }
     }
 }

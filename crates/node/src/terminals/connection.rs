@@ -15,8 +15,8 @@ use wulan_archive::{ARCHIVE_PROTOCOL, read_peer_access};
 use wulan_network::client_datagram::SessionSecret;
 use wulan_network::{NetworkError, tls};
 use wulan_types::{
-    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, Digest,
-    Height, RESOLUTION_CLIENT_PROTOCOL, Refusal, decode_client_message,
+    CLIENT_PROTOCOL, ClientMessage, DATAGRAM_CLIENT_PROTOCOL, Digest, Height,
+    RESOLUTION_CLIENT_PROTOCOL, Refusal, decode_client_message,
 };
 
 use super::datagram_path::DatagramPath;
@@ -53,10 +53,9 @@ pub(crate) fn create_acceptor(
 ) -> Result<TlsAcceptor, NetworkError> {
     let mut config = tls::create_server_config(transport_seed)?;
     if accepts_datagrams {
-        config.alpn_protocols.extend(
-            [RESOLUTION_CLIENT_PROTOCOL, DETACHABLE_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL]
-                .map(Vec::from),
-        );
+        config
+            .alpn_protocols
+            .extend([RESOLUTION_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL].map(Vec::from));
     }
     config.alpn_protocols.extend([CLIENT_PROTOCOL, ARCHIVE_PROTOCOL].map(Vec::from));
     // Resumption saves no round trip, and the session cache is far smaller than a bank.
@@ -161,17 +160,12 @@ impl ClientPort {
         if tls_session.alpn_protocol().is_some() {
             *session.next_notice_at.lock() = 0;
         }
-        if let Some(
-            protocol @ (RESOLUTION_CLIENT_PROTOCOL
-            | DETACHABLE_CLIENT_PROTOCOL
-            | DATAGRAM_CLIENT_PROTOCOL),
-        ) = tls_session.alpn_protocol()
+        if let Some(protocol @ (RESOLUTION_CLIENT_PROTOCOL | DATAGRAM_CLIENT_PROTOCOL)) =
+            tls_session.alpn_protocol()
             && let Some(secret) = SessionSecret::export_secret(tls_session)
         {
-            let (is_version_3, replies) =
-                (protocol != DATAGRAM_CLIENT_PROTOCOL, self.sessions.replies.clone());
             session.expects_resolutions.store(protocol == RESOLUTION_CLIENT_PROTOCOL, Relaxed);
-            let path = DatagramPath::new(&secret, address, is_version_3, replies);
+            let path = DatagramPath::new(&secret, address, self.sessions.replies.clone());
             self.sessions.attach_datagram_path(session, path);
         }
         self.serve_stream(&mut stream, session).await

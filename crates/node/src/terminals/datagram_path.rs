@@ -42,11 +42,9 @@ impl DatagramPath {
     pub fn new(
         secret: &SessionSecret,
         address: SocketAddr,
-        is_version_3: bool,
         replies: Arc<ReplyQueue<QueuedDatagram>>,
     ) -> Self {
-        let mut endpoint = ReplicaEndpoint::new(secret);
-        endpoint.is_version_3 = is_version_3;
+        let endpoint = ReplicaEndpoint::new(secret);
         Self {
             state: Arc::new(PathState { endpoint, address }.into()),
             terminal_ip: address.ip(),
@@ -55,13 +53,8 @@ impl DatagramPath {
         }
     }
 
-    pub fn is_version_3(&self) -> bool {
-        self.state.lock().endpoint.is_version_3
-    }
-
     pub fn can_detach(&self) -> bool {
-        let endpoint = &self.state.lock().endpoint;
-        endpoint.is_version_3 && endpoint.is_established()
+        self.state.lock().endpoint.is_established()
     }
 
     pub fn discard_handshake(&self) {

@@ -262,10 +262,10 @@ impl SessionRegistry {
             packet_count,
             &mut session.next_notice_at.lock(),
         );
-        // An earlier terminal could not decode it.
+        // Only the protocol with datagrams has this notice.
         notices.retain(|message| {
             !matches!(message, ServerMessage::Notice { notice: Notice::NearPeers(_), .. })
-                || session.datagram_path.get().is_some_and(|path| path.is_version_3())
+                || session.datagram_path.get().is_some()
         });
         let is_declined = notices.iter().any(ServerMessage::is_final_reply);
         notices.into_iter().for_each(|notice| session.push_delivery(Delivery::Message(notice)));

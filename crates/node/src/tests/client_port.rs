@@ -128,7 +128,7 @@ async fn resolution_is_sent_only_to_a_terminal_that_expects_it() {
     let port = Port::start_port(ClientPortConfig::default());
     let [resolved, later] = [1, 2].map(|nonce| port.fixture.sign_request(nonce, 0));
     for (protocol, expected) in
-        [(RESOLUTION_CLIENT_PROTOCOL, &resolved), (DETACHABLE_CLIENT_PROTOCOL, &later)]
+        [(RESOLUTION_CLIENT_PROTOCOL, &resolved), (DATAGRAM_CLIENT_PROTOCOL, &later)]
     {
         let mut connection = port.open_connection_with(vec![protocol.to_vec()]).await;
         connection.send_requests(std::slice::from_ref(&later)).await;
@@ -341,8 +341,8 @@ async fn datagrams_need_the_setting_and_a_terminal_that_offers_noise() {
     for (accepts_datagrams, offered, expected) in [
         (true, DATAGRAM_CLIENT_PROTOCOL, DATAGRAM_CLIENT_PROTOCOL),
         (false, DATAGRAM_CLIENT_PROTOCOL, CLIENT_PROTOCOL),
-        // The offer of release 0.2.0.
-        (true, b"wulan-client/2+datagrams", CLIENT_PROTOCOL),
+        // The offer of release 0.4.0.
+        (true, b"wulan-client/2+noise", CLIENT_PROTOCOL),
     ] {
         let port = Port::start_port(ClientPortConfig { accepts_datagrams, ..Default::default() });
         let connection =
@@ -359,11 +359,7 @@ struct DatagramTerminal {
 
 impl DatagramTerminal {
     async fn open_terminal(port: &Port) -> Self {
-        Self::open_with_protocol(port, DATAGRAM_CLIENT_PROTOCOL).await
-    }
-
-    async fn open_with_protocol(port: &Port, protocol: &[u8]) -> Self {
-        let mut connection = port.open_connection_with(vec![protocol.to_vec()]).await;
+        let mut connection = port.open_connection_with(vec![DATAGRAM_CLIENT_PROTOCOL.into()]).await;
         // The port reads this request after it has registered the session's secret.
         connection.send_requests(&[port.fixture.sign_request(1, 0)]).await;
         port.wait_for_requests(1);
@@ -573,8 +569,7 @@ async fn terminals_beyond_the_connections_continue_with_datagrams_up_to_their_ow
         ClientPortConfig { max_connections: 2, max_detached_sessions: 3, ..Default::default() };
     let (port, mut terminals) = (Port::start_port(config), Vec::new());
     for _ in 0..5 {
-        let mut terminal =
-            DatagramTerminal::open_with_protocol(&port, DETACHABLE_CLIENT_PROTOCOL).await;
+        let mut terminal = DatagramTerminal::open_terminal(&port).await;
         terminal.settle_request(&port, 2).await;
         terminals.push(terminal);
     }
@@ -586,7 +581,7 @@ async fn terminals_beyond_the_connections_continue_with_datagrams_up_to_their_ow
 
     let mut flood = Vec::new();
     for _ in 0..5 {
-        flood.push(DatagramTerminal::open_with_protocol(&port, DETACHABLE_CLIENT_PROTOCOL).await);
+        flood.push(DatagramTerminal::open_terminal(&port).await);
     }
     assert_eq!((port.sessions.get_connection_count(), port.sessions.get_detached_count()), (2, 3));
     for terminal in &mut terminals[..3] {

@@ -31,7 +31,6 @@ fn is_permanent(answer: &QueryAnswer) -> bool {
             QueryAnswer::Receipt(_)
                 | QueryAnswer::Currency(Some(_))
                 | QueryAnswer::NetPositions { .. }
-                | QueryAnswer::LegacyNetPositions { .. }
         ),
     }
 }
@@ -328,7 +327,7 @@ impl TerminalService {
                 }
                 return Ok(Plan::Answer(QueryAnswer::Table(page)));
             }
-            QueryKind::NetPositions { height } | QueryKind::LegacyNetPositions { height } => {
+            QueryKind::NetPositions { height } => {
                 if height.is_none_or(|height| height > inputs.certified_height) {
                     inputs.require_current_state()?;
                 }
@@ -338,7 +337,6 @@ impl TerminalService {
                     height => Ok(ReadKind::NetPositions(PositionsRead {
                         height,
                         only_bank: (!can_read_all_positions(context, access)).then_some(bank),
-                        is_legacy: matches!(query.kind, QueryKind::LegacyNetPositions { .. }),
                     })),
                 }
             }
@@ -411,9 +409,9 @@ impl TerminalService {
                 let rules = inputs.ledger.get_reference_rules(bank);
                 return Ok(Plan::Answer(QueryAnswer::ReferenceRules(rules)));
             }
-            QueryKind::Reference { .. } | QueryKind::ReferenceStatuses { .. } => {
-                Err(Refusal::Malformed)
-            }
+            QueryKind::LegacyNetPositions { .. }
+            | QueryKind::Reference { .. }
+            | QueryKind::ReferenceStatuses { .. } => Err(Refusal::Malformed),
             QueryKind::Statement { .. }
             | QueryKind::Feed { .. }
             | QueryKind::ProvenFeed(_)

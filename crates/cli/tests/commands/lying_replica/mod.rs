@@ -20,7 +20,7 @@ use crate::harness::{Testnet, create_client_options, run_wulan, submit_proposal,
 use crate::history::edit_config;
 
 /// The variants of [`QueryAnswer`].
-const ANSWER_KINDS: &[u8] = &[0, 1, 2, 3, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18, 19, 20, 21, 40];
+const ANSWER_KINDS: &[u8] = &[0, 1, 2, 6, 7, 8, 9, 10, 11, 12, 13, 14, 17, 18, 19, 20, 21, 40];
 const TIMEOUT: Duration = Duration::from_secs(60);
 const ACCOUNT: PageScope = PageScope::Account(AccountId { bank: BankId(0), number: 1 });
 
@@ -161,8 +161,8 @@ async fn run_call(path: &Path, call: Call, payment_count: &Cell<u64>) -> anyhow:
     })
 }
 
-/// Returns the rare answer that may replace `answer`: the progress of a long statement, net
-/// positions in their old form, or a receipt with a proof that another request's remittance is invalid.
+/// Returns the rare answer that may replace `answer`: the progress of a long statement, or a
+/// receipt with a proof that another request's remittance is invalid.
 fn create_rare_answer(home: &Home, answer: &QueryAnswer) -> Option<QueryAnswer> {
     let keyring = home.create_keyring();
     match answer {
@@ -171,10 +171,6 @@ fn create_rare_answer(home: &Home, answer: &QueryAnswer) -> Option<QueryAnswer> 
             let progress =
                 StatementProgress { summary, next, anchor_height: 1, remaining_balance: 1 };
             Some(QueryAnswer::StatementProgress(keyring.sign_value(progress).into()))
-        }
-        QueryAnswer::NetPositions { height, positions } => {
-            let positions = positions.iter().flatten().copied().collect();
-            Some(QueryAnswer::LegacyNetPositions { height: *height, positions })
         }
         QueryAnswer::Receipts(blocks) => {
             let receipt = blocks[0].clone().into_receipts().next()?;

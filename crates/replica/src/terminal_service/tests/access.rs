@@ -68,7 +68,7 @@ fn get_expected_row(kind: &QueryKind) -> &'static str {
         QueryKind::Feed { .. }
         | QueryKind::ProvenFeed(_)
         | QueryKind::StatementSummary { scope: PageScope::Bank(_), .. } => "PP---------",
-        QueryKind::NetPositions { .. } | QueryKind::LegacyNetPositions { .. } => "PP---PPa-a-",
+        QueryKind::NetPositions { .. } => "PP---PPa-a-",
         QueryKind::Table { table: LedgerTable::Caps, .. } => "P-----P--a-",
         QueryKind::ClosedDay { day: 2 } => "P-----P--P-",
         QueryKind::Table { table: LedgerTable::Accounts, .. } => "P-----a--a-",
@@ -89,7 +89,9 @@ fn get_expected_row(kind: &QueryKind) -> &'static str {
         | QueryKind::RulesVersion { .. }
         | QueryKind::AgentHistory
         | QueryKind::AgentDirectory => "aaaa-aaa-a-",
-        QueryKind::Reference { .. } | QueryKind::ReferenceStatuses { .. } => "-----------",
+        QueryKind::LegacyNetPositions { .. }
+        | QueryKind::Reference { .. }
+        | QueryKind::ReferenceStatuses { .. } => "-----------",
     }
 }
 
