@@ -3,7 +3,7 @@
 //! Such a pair of files has a directory of hard links to the log files. Those outlive their names
 //! in the log, and the file system frees each with its last link.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -22,14 +22,15 @@ use crate::layout::{Layout, LogFileId};
 
 /// A segment below this fraction of a log file is copied, since it might retain a whole one.
 const MIN_SEGMENT_DIVISOR: u64 = 64;
+const MAX_INCOMPLETE_SEGMENTS: usize = 8;
 /// About what the whole entry of a transfer takes beyond its packed one.
 const UNPACKED_ENTRY_BYTES: u64 = 128;
 
 #[derive(Clone)]
 struct LinkedBlock {
     logged: Arc<LoggedBlock>,
-    /// The fragment that has the links to its log files, once the log has released the block.
-    fragment: Option<FilePair>,
+    /// The pair that has the links to its log files, once the log has released the block.
+    holder: Option<FilePair>,
 }
 
 /// The blocks of a new pair that stay in their log files.
@@ -61,10 +62,10 @@ impl LinkPlan {
     /// Durably links the log files into the directory of `pair`.
     pub fn create_links(&self, layout: &Layout, pair: FilePair) -> io::Result<()> {
         let mut sources = BTreeMap::<LogFileId, PathBuf>::new();
-        for LinkedBlock { logged, fragment } in self.0.values() {
+        for LinkedBlock { logged, holder } in self.0.values() {
             for file in logged.list_frames().map(|frame| frame.location.file) {
-                sources.entry(file).or_insert_with(|| match fragment {
-                    Some(fragment) => get_link_path(&fragment.get_link_directory(layout), file),
+                sources.entry(file).or_insert_with(|| match holder {
+                    Some(holder) => get_link_path(&holder.get_link_directory(layout), file),
                     None => layout.get_log_file_path(file),
                 });
             }
@@ -95,9 +96,11 @@ pub(super) struct Linker {
     /// the whole retention, and the load is so low that writing it costs little.
     max_overhead_percent: u64,
     min_segment_bytes: u64,
-    /// The linked blocks of the fragments that this process has written. Those of an earlier process
-    /// are copied into their segment.
-    fragment_blocks: BTreeMap<Height, LinkedBlock>,
+    /// The linked blocks of pairs that this process has written and will write again: fragments, and
+    /// `incomplete_segments`. Those of other pairs are copied.
+    stored_blocks: BTreeMap<Height, LinkedBlock>,
+    /// The latest that were sealed without a share, oldest first.
+    incomplete_segments: VecDeque<FilePair>,
 }
 
 impl Linker {
@@ -105,7 +108,8 @@ impl Linker {
         Self {
             max_overhead_percent: config.max_link_overhead_percent,
             min_segment_bytes: config.log_file_bytes / MIN_SEGMENT_DIVISOR,
-            fragment_blocks: BTreeMap::new(),
+            stored_blocks: BTreeMap::new(),
+            incomplete_segments: VecDeque::new(),
         }
     }
 
@@ -114,16 +118,19 @@ impl Linker {
         let [source] = catalog.list_sources(height)[..] else { return None };
         let linked = match source {
             Source::Log => {
-                LinkedBlock { logged: catalog.logged_blocks.get(&height)?.clone(), fragment: None }
+                LinkedBlock { logged: catalog.logged_blocks.get(&height)?.clone(), holder: None }
             }
             Source::Files(pair) => {
-                self.fragment_blocks.get(&height).filter(|own| own.fragment == Some(pair))?.clone()
+                self.stored_blocks.get(&height).filter(|own| own.holder == Some(pair))?.clone()
             }
             Source::Legacy => return None,
         };
         let logged = &linked.logged;
-        let is_damaged =
-            catalog.defects.get(&source).is_some_and(|defects| defects.damaged.contains(&height));
+        // The extent of a pair's damage may not be known yet, and only a copy reads every byte.
+        let is_damaged = catalog.defects.get(&source).is_some_and(|defects| match source {
+            Source::Files(_) => defects.verification.is_some(),
+            _ => defects.damaged.contains(&height),
+        });
         let is_linkable = logged.block_kind == FrameKind::PackedBlock
             && logged.has_shares()
             && logged.block.location < catalog.synced_location
@@ -146,17 +153,20 @@ impl Linker {
         if is_dense && retained_bytes >= min_bytes { plan } else { LinkPlan::default() }
     }
 
-    pub fn add_fragment(&mut self, fragment: FilePair, plan: LinkPlan) {
-        self.fragment_blocks.extend(
-            plan.0.into_iter().map(|(height, linked)| {
-                (height, LinkedBlock { fragment: Some(fragment), ..linked })
-            }),
-        );
+    /// Remembers the blocks of the new `pair`, so that its successor can link them too.
+    pub fn add_pair(&mut self, pair: FilePair, plan: LinkPlan) {
+        let move_block = |(height, linked)| (height, LinkedBlock { holder: Some(pair), ..linked });
+        self.stored_blocks.extend(plan.0.into_iter().map(move_block));
+        self.incomplete_segments.extend((!pair.is_fragment).then_some(pair));
+        if self.incomplete_segments.len() > MAX_INCOMPLETE_SEGMENTS {
+            self.remove_pair(self.incomplete_segments[0]);
+        }
     }
 
-    /// Forgets the blocks of a fragment that has left the catalog.
-    pub fn remove_fragment(&mut self, fragment: FilePair) {
-        let is_removed = |_: &_, linked: &mut LinkedBlock| linked.fragment == Some(fragment);
-        self.fragment_blocks.extract_if(fragment.get_heights(), is_removed).for_each(drop);
+    /// Forgets the blocks of `pair`.
+    pub fn remove_pair(&mut self, pair: FilePair) {
+        let is_removed = |_: &_, linked: &mut LinkedBlock| linked.holder == Some(pair);
+        self.stored_blocks.extract_if(pair.get_heights(), is_removed).for_each(drop);
+        self.incomplete_segments.retain(|&segment| segment != pair);
     }
 }

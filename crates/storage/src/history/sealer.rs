@@ -162,9 +162,15 @@ impl Sealer {
         });
         if !is_complete {
             let pair = history.create_pair(heights, false);
-            if self.link_blocks(history, pair).is_none() {
-                history.merge_blocks(pair, &LinkPlan::default())?;
+            match self.link_blocks(history, pair) {
+                None => history.merge_blocks(pair, &LinkPlan::default())?,
+                // Shares are late under overload, when a copy of the whole segment would add to it.
+                Some(plan) if history.catalog.lock().defects.contains_key(&Source::Files(pair)) => {
+                    self.linker.add_pair(pair, plan)
+                }
+                Some(_) => {}
             }
+            sealed.into_iter().for_each(|replaced| self.linker.remove_pair(replaced));
             history.reader_cache.close_readers(|&pair| Some(pair) == sealed);
         }
         self.release_sources(history, segment, sources);
@@ -219,7 +225,7 @@ impl Sealer {
         for run in list_unsealed_heights(history, Source::Log, &(0..=height)) {
             let fragment = history.create_pair(run.clone(), true);
             if let Some(plan) = self.link_blocks(history, fragment) {
-                self.linker.add_fragment(fragment, plan);
+                self.linker.add_pair(fragment, plan);
                 history.catalog.lock().release_heights(Source::Log, run);
             }
         }
@@ -256,7 +262,7 @@ impl Sealer {
     ) -> io::Result<()> {
         while let Some(pair) = self.unused_files.last() {
             history.reader_cache.close_readers(|own| own == pair);
-            self.linker.remove_fragment(*pair);
+            self.linker.remove_pair(*pair);
             pair.recycle_files(&history.layout, recycle_links)?;
             self.unused_files.pop();
         }

@@ -1,13 +1,14 @@
 //! The stability of the disk format. The migration crate has the samples of earlier versions.
 
 use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 
 use tempfile::tempdir;
 use wulan_storage::history::{
-    MemorySource, Segment, SegmentFile, VerificationDepth, verify_segment_with,
+    MemorySource, Segment, SegmentFile, StoredBlock, VerificationDepth, verify_segment_with,
 };
-use wulan_storage::{FORMAT_VERSION, Recovery, StorageConfig, StorageError};
+use wulan_storage::{FORMAT_VERSION, HistoryDirectory, Recovery, StorageConfig, StorageError};
 
 use crate::chain::CLUSTER_ID;
 
@@ -31,6 +32,19 @@ fn the_stored_segment_of_version_5_is_valid() {
         },
     );
     assert!(report.as_ref().unwrap().is_complete() && reference_count == 1, "{report:?}");
+}
+
+/// It freezes packed blocks, the operations of their batches, linked extents and the names of links.
+#[test]
+fn the_stored_directory_with_a_linked_segment_is_valid() {
+    let path = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/samples/linked-segment");
+    let directory = HistoryDirectory::open_segments(&path).unwrap();
+    let [segment] = directory.list_segments()[..] else { panic!("expected one segment") };
+    let (source, mut entry_count) = (directory.open_source(&segment), 0);
+    let mut visit = |stored: &StoredBlock| entry_count += stored.block.entries.len();
+    let report =
+        verify_segment_with(source, CLUSTER_ID, segment, VerificationDepth::Contents, &mut visit);
+    assert!(report.as_ref().unwrap().is_complete() && entry_count == 12, "{report:?}");
 }
 
 #[test]

@@ -29,7 +29,8 @@ fn create_history(chain: &Chain, config: &StorageConfig) -> (TempDir, Harness) {
             harness.commit_snapshot(height);
         }
     }
-    wait_until(|| find_files(&directory.path().join("fragments"), "share").len() == 1);
+    // One fragment remains, with its two files and its links.
+    wait_until(|| fs::read_dir(directory.path().join("fragments")).unwrap().count() == 3);
     (directory, harness)
 }
 
@@ -148,15 +149,25 @@ fn directory_of_format_6_gets_links_only_for_the_blocks_after_the_activation() {
 
 #[test]
 fn late_share_costs_only_its_block_a_copy() {
+    [false, true].into_iter().for_each(store_late_share);
+}
+
+fn store_late_share(is_sealed_before: bool) {
     let (directory, chain) = (tempdir().unwrap(), Chain::create_coded(3_000));
     let mut harness = Harness::open(directory.path(), &create_config(LOG_FILE_BYTES));
     for height in 1..=50 {
         let create_forms = if height == 25 { Chain::create_compact } else { Chain::create_shares };
         harness.append_and_sync(create_forms(&chain, height).create_records());
     }
+    let seal_segment = || {
+        harness.store.require_segments(&chain.list_segments(50));
+        harness.commit_snapshot(50);
+    };
+    if is_sealed_before {
+        seal_segment();
+    }
     assert!(harness.store.store_blocks(vec![chain.create_shares(25).into()]).unwrap());
-    harness.store.require_segments(&chain.list_segments(50));
-    harness.commit_snapshot(50);
+    seal_segment();
     wait_until(|| find_files(&directory.path().join("fragments"), "share").is_empty());
     for height in 24..=26 {
         let expected = chain.create_shares(height);
@@ -226,6 +237,8 @@ fn pruning_frees_the_linked_files() {
     harness.append_with_snapshots(&chain, 121..=200);
     harness.store.raise_watermark(151);
     wait_until(|| find_files(directory.path(), "share").len() == 1);
+    let (log_directory, batch) = (directory.path().join("log"), chain.create_batch(0, 130));
+    wait_until(|| count_copies(&log_directory, batch.get_bytes()) == 0);
     drop(harness);
     // The start deletes the files that wait for reuse.
     Harness::open(directory.path(), &config).assert_stored(&chain, 151..=200);
