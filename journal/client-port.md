@@ -59,3 +59,15 @@ Conflicts and expired requests count against a second set of the terminal's and 
 A connection has shown an enrolled key once it has been sent a receipt or an answer.
 
 In `scenarios/many-terminals.toml`, four replicas served 400,000 terminals at 24,000 requests a second. One had 192,000 of them, and none exceeded 1 GB, without the memory reserve.
+
+## Groups of datagrams, and the pace of replies
+
+The port made one system call for each datagram. It now moves up to 64 with `recvmmsg` and `sendmmsg`, takes its replies under one lock, and is woken by an `eventfd`.
+Four replicas on three cores at 6,000 transfers a second, alternating, in µs of the port's thread for each transfer and replica: 8.6, 8.8 and 8.5 before, and 8.8, 8.4 and 6.9 after.
+The later binary also had other changes. So the gain is within the noise at that rate, where a wake-up finds about four datagrams; a full port was not measured.
+
+The system calls were a wrong guess. In 0.6.0 at 3,100 requests a second for each port, the kernel had a third of the thread's time, and the entry of a call 1%.
+The rest is flat: the request's hashes 7%, the allocator 8%, the AES key schedule 4%, and the cache misses of a session's state.
+
+Replies were paced at 48,000 a second, which a bank exceeds if no redirect reaches its terminals. The pace is now at least twice the recent rate of authentic requests,
+since the host has just received that many packets. The burst of 512 is unchanged. Only a unit test covers rates above the old limit.
