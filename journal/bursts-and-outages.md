@@ -38,6 +38,16 @@ A code across time would halve the overhead at twice the delay, but needs a new 
 Both new columns deliver all 138 Mbit/s. A false outage doubles the traffic, so the evidence is strict: the lost packets left over at least 4 ms,
 and no packet near them was delayed. A paused receiver or tunnel fails the second test. Repetitions also need twice the load to fit in 75% of the capacity.
 
+With 31 real replicas on one idle machine of 32 cores, `scenarios/burst-loss.toml` ran three times for each build, both without LTO. Figures are p99 in ms.
+
+| | Independent loss | First 3 s of the bursts | The next 15 s |
+|---|---|---|---|
+| 0.6.0 | 827, 598, 598 | 2,507, 1,311, 1,139 | 67%, 46% and 61% refused |
+| Now | 676, 659, 676 | 1,352, 877, 868 | 750, 733, 717; none refused |
+
+Seven replicas at 3,000 requests a second ran once with other values, on shared cores. At 200 ms, independent loss had 496, 10% in bursts of 20 ms had 758,
+and 5% in bursts of 150 ms had 995. At 50 ms, 5% had 253 if independent, and 334 in bursts of 50 ms.
+
 ## Shallow buffers
 
 The delay shows nothing here. What differs from random loss and outages is *which* packets are lost: never those that leave an idle interface.
@@ -51,6 +61,10 @@ It then sends bursts of 0.5 ms, and cuts their rate until the evidence ends.
 | 30 links, 259 of 2,500 | 146 | 27 | 23 |
 | 30 links, 259 of 500 | Collapses to 76 Mbit/s | 35 | 31 |
 | 30 links, 259 offered to 200 | Delivers 20 Mbit/s | Delivers 175 | Delivers 190 |
+
+Four real replicas with 16 kB requests confirm it, one run each. Behind the kernel's `tbf` with 24 kB at 200 Mbit/s, p99 was 169 ms against 151 unshaped; 0.6.0 had
+610 and 807 against 176. Behind the emulator at 300 Mbit/s it was 157 against 163 with a deep queue, and 220 against 196 beside two busy loops.
+Seven replicas on a heavily loaded machine had 467 against 289, and 1,769 against 226. The cause was not traced: a late timer lowers the rate of short bursts, but that machine also gave 1,303 with a deep queue.
 
 What failed on the way:
 
@@ -66,10 +80,12 @@ What failed on the way:
 
 Linux reports success for a packet that the interface's queue drops, unless `IP_RECVERR` is set. With it, an ICMP report about a crashed peer
 fails the next send to any other, so a send drains the reports and tries again. A refused burst waits at most 5 ms, since a queue may serve only one slow peer.
+Of 500 packets sent at once into a `tbf` of 24 kB, all now arrive, and 96 of the sends wait.
 
 ## What remains
 
 - Beside 5% of other loss, a shallow buffer that is more than half used keeps overflowing: batch p99 is 578 to 848 ms at 200 ms.
 - A buffer of 0.3 ms holds less than a burst near its capacity, and carries about 60% of it.
 - A shallow buffer in front of a single peer is not detected. Its bursts are a thirtieth as long.
-- Outages longer than two thirds of the round trip cost a retransmission.
+- Outages longer than two thirds of the round trip cost a retransmission, and so do those of the first second.
+- These conditions have not been run on separate hosts, whose tunnel may itself drop the tails of bursts.
