@@ -21,6 +21,8 @@ fn recover_references(version: wulan_types::RulesVersion) {
     plan.parameters.synthetic_reference_count = 4 * (REFERENCE_PAGE_LENGTH as u32 - 3);
     plan.scenario.workload.reference_fraction = 1.0;
     plan.scenario.workload.reference_reuse_fraction = 0.8;
+    // Only a payment without an acceptance time has the standard lifetime, whose page is nearly full.
+    plan.scenario.workload.reference_terms_fraction = 0.5;
     add_disruption(&mut plan, SECOND..2 * SECOND, create_fault(FaultKind::Wipe, &[3]));
     let power_loss = DisruptionKind::PowerLoss { replicas: vec![0, 1, 2] };
     add_disruption(&mut plan, 3 * SECOND..3 * SECOND + 1, power_loss);

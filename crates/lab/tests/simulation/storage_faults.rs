@@ -197,3 +197,30 @@ fn replaced_host_lowers_the_margin_until_its_archive_starts() {
     assert_eq!([3, 10, 14].map(|second| statuses[second].fault_margin), [1, 0, 1]);
     assert_eq!(statuses[10].history.unarchived_heights[0].first_height, 1);
 }
+
+/// The standard tables fill their first page early in the run.
+#[test]
+fn faults_of_the_page_store_and_its_index_change_no_outcome() {
+    let faults = [FileClass::Pages, FileClass::Index].into_iter().flat_map(|files| {
+        let crashes =
+            [2, 5, 7].map(|change_count| (0, StorageFault::Crash { files, change_count }));
+        let damages = [Damage::FlippedBit, Damage::Truncation]
+            .map(|damage| (3 * SECOND / 2, StorageFault::Damage { files, damage, file_count: 4 }));
+        crashes.into_iter().chain([(0, StorageFault::FailedSync { files })]).chain(damages)
+    });
+    for (start, fault) in faults {
+        let mut plan = crate::support::create_plan(4, wulan_types::Policy::Rotate, 4 * SECOND);
+        plan.parameters.snapshot_interval_us = SECOND / 4;
+        plan.parameters.synthetic_reference_count =
+            4 * (wulan_ledger::REFERENCE_PAGE_LENGTH as u32 - 3);
+        let mix = &mut plan.scenario.workload;
+        (mix.reference_fraction, mix.reference_reuse_fraction) = (1.0, 0.8);
+        // Only a payment without an acceptance time has the standard lifetime.
+        mix.reference_terms_fraction = 1.0;
+        add_fault(&mut plan, start..start + 2 * SECOND, 3..4, fault);
+        let counts = run_checked(&plan).coverage.counts;
+        // The index keeps in memory what it cannot write.
+        let is_harmless = matches!(fault, StorageFault::FailedSync { files: FileClass::Index });
+        assert_eq!(counts["crashes"] + counts["disk_damages"] == 0, is_harmless, "{fault:?}");
+    }
+}

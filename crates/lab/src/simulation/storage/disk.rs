@@ -220,7 +220,8 @@ impl Disk {
 
     /// Notes that the replica has stopped itself. Only a fault of the disk excuses that.
     pub fn record_stop(&mut self, reason: String) -> CheckResult {
-        require!(reason.contains(DATA_DIRECTORY), "stops: {reason}");
+        let is_damaged_page = self.is_damaged && reason.starts_with("a page of payment references");
+        require!(reason.contains(DATA_DIRECTORY) || is_damaged_page, "stops: {reason}");
         self.run_storage(|_| Err::<(), _>(reason));
         Ok(())
     }

@@ -80,6 +80,8 @@ pub enum FileClass {
     Fragments,
     Snapshots,
     Manifest,
+    Pages,
+    Index,
 }
 
 impl FileClass {
