@@ -47,6 +47,7 @@ With 31 real replicas on one idle machine of 32 cores, `scenarios/burst-loss.tom
 
 Seven replicas at 3,000 requests a second ran once with other values, on shared cores. At 200 ms, independent loss had 496, 10% in bursts of 20 ms had 758,
 and 5% in bursts of 150 ms had 995. At 50 ms, 5% had 253 if independent, and 334 in bursts of 50 ms.
+That build repeated only for outages of up to two thirds of the round trip. The whole round trip is better: with bursts of 150 ms, the harness's batch p99 fell from 441 to 264.
 
 ## Shallow buffers
 
@@ -87,5 +88,5 @@ Of 500 packets sent at once into a `tbf` of 24 kB, all now arrive, and 96 of the
 - Beside 5% of other loss, a shallow buffer that is more than half used keeps overflowing: batch p99 is 578 to 848 ms at 200 ms.
 - A buffer of 0.3 ms holds less than a burst near its capacity, and carries about 60% of it.
 - A shallow buffer in front of a single peer is not detected. Its bursts are a thirtieth as long.
-- Outages longer than two thirds of the round trip cost a retransmission, and so do those of the first second.
+- Outages longer than the round trip cost a retransmission, and so do those of the first second.
 - These conditions have not been run on separate hosts, whose tunnel may itself drop the tails of bursts.

@@ -12,7 +12,7 @@ use crate::Micros;
 /// Returns the delay of the repetitions on a path with outages of `duration`, unless a
 /// retransmission would arrive about as soon.
 pub fn compute_repetition_delay(duration: Micros, round_trip: Micros) -> Option<Micros> {
-    (3 * duration <= 2 * round_trip).then_some(duration)
+    (duration <= round_trip).then_some(duration)
 }
 
 #[derive(Default)]
