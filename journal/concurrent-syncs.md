@@ -14,6 +14,7 @@ mean duration. A record then takes about 1.13 syncs. Faster disks keep the sync 
 - Each sync has its own open file. Linux reports a failed write once to each, so on a shared one a later sync could take an earlier one's error.
 - A rollover, a checkpoint and a stop sync on the log thread, and then wait for the pool.
 - The decision uses the time of the sync alone. With the write's, a replica that is short of CPU time would add threads.
+- The first pool was rayon's. Its idle threads yield in a loop, which kept one core runnable for each replica. Plain threads take turns instead.
 
 The frames and the recovery are unchanged: any subset of unsynced pages was a torn tail already.
 

@@ -34,6 +34,10 @@ unchanged. Every irregular block is copied as before, one block at a time, so th
 second, the disks were then full after 7 s instead of 8.5, since a link retains the votes too. The rule now compares with the size of the copy, and
 allows 5% more. Under load a link is smaller than the copy, and under a low load the copy costs nothing.
 
+That was too strict under faults. On 31 hosts with ten killed at 150,000 a second, a replica wrote about 1,000 bytes for each transfer again. The probable cause:
+a block with a late shard is copied, and its frames count as overhead, so a few such blocks made the whole segment a copy. Above 8 MB/s a link may
+therefore be twice as large as the copy. A test reproduces that case, and the hosts were not measured again.
+
 Links replaced the stream that copied the open segment, and its cache of frames; 573ed9d9 has both. Under rules 5 and 6 a segment is
 therefore copied in one step when it closes.
 

@@ -8,7 +8,7 @@ use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use wulan_types::Height;
+use wulan_types::{Height, Micros, SECOND};
 
 use super::catalog::{Catalog, Source};
 use super::files::FilePair;
@@ -22,6 +22,10 @@ use crate::layout::{Layout, LogFileId};
 
 /// A segment below this fraction of a log file is copied, since it might retain a whole one.
 const MIN_SEGMENT_DIVISOR: u64 = 64;
+/// From this rate on, the writes of a copy cost more than the space that it saves. The overhead is
+/// then mostly the frames of blocks that were copied for a late share, which is a sign of overload.
+const HIGH_LOAD_BYTES_PER_S: u64 = 8_000_000;
+const HIGH_LOAD_OVERHEAD_PERCENT: u64 = 100;
 const MAX_INCOMPLETE_SEGMENTS: usize = 8;
 /// About what the whole entry of a transfer takes beyond its packed one.
 const UNPACKED_ENTRY_BYTES: u64 = 128;
@@ -57,6 +61,13 @@ impl LinkPlan {
             }
         }
         (copied_bytes, ranges.count_bytes())
+    }
+
+    /// Returns the ledger time that the blocks span, and at least a second.
+    fn measure_duration(&self) -> Micros {
+        let [first, last] = [self.0.first_key_value(), self.0.last_key_value()]
+            .map(|item| item.map_or(0, |(_, linked)| linked.logged.header.ledger_time));
+        last.saturating_sub(first).max(SECOND)
     }
 
     /// Durably links the log files into the directory of `pair`.
@@ -149,7 +160,11 @@ impl Linker {
         let plan = LinkPlan(pair.get_heights().filter_map(find_block).collect());
         let (copied_bytes, retained_bytes) = plan.count_bytes();
         let min_bytes = if pair.is_fragment { 0 } else { self.min_segment_bytes };
-        let is_dense = 100 * retained_bytes <= (100 + self.max_overhead_percent) * copied_bytes;
+        let overhead_percent = match copied_bytes * SECOND / plan.measure_duration() {
+            HIGH_LOAD_BYTES_PER_S.. => self.max_overhead_percent.max(HIGH_LOAD_OVERHEAD_PERCENT),
+            _ => self.max_overhead_percent,
+        };
+        let is_dense = 100 * retained_bytes <= (100 + overhead_percent) * copied_bytes;
         if is_dense && retained_bytes >= min_bytes { plan } else { LinkPlan::default() }
     }
 

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
-use std::sync::mpsc::{Receiver, TryRecvError, channel};
+use std::sync::mpsc::{Receiver, Sender, TryRecvError, channel};
 use std::time::{Duration, Instant};
 
 use super::queue::{Command, LogQueue};
@@ -23,11 +23,27 @@ pub(super) struct StartedSync {
 
 pub(super) struct ConcurrentSyncs {
     max_count: u32,
-    /// It starts with the first slow sync.
-    pool: Option<rayon::ThreadPool>,
+    /// They start with the first slow syncs. Those end in order, so the first worker is the next free one.
+    workers: VecDeque<Sender<SyncJob>>,
     /// Oldest first, each with the channel for its duration.
     pending: VecDeque<(StartedSync, Receiver<io::Result<Duration>>)>,
     mean_duration: Duration,
+}
+
+/// A file, and the channel for the duration of its sync.
+type SyncJob = (Box<dyn File>, Sender<io::Result<Duration>>);
+
+/// The thread ends with the returned channel.
+fn start_worker(log_queue: Arc<LogQueue>) -> io::Result<Sender<SyncJob>> {
+    let (sender, jobs) = channel::<SyncJob>();
+    std::thread::Builder::new().name("wulan-sync".into()).spawn(move || {
+        for (file, result_sender) in jobs {
+            let started_at = Instant::now();
+            result_sender.send(file.sync_data().map(|()| started_at.elapsed())).ok();
+            log_queue.send_command(Command::Wake).ok();
+        }
+    })?;
+    Ok(sender)
 }
 
 fn create_panic_error() -> io::Error {
@@ -36,7 +52,12 @@ fn create_panic_error() -> io::Error {
 
 impl ConcurrentSyncs {
     pub fn new(max_count: u32) -> Self {
-        Self { max_count, pool: None, pending: VecDeque::new(), mean_duration: Duration::ZERO }
+        Self {
+            max_count,
+            workers: VecDeque::new(),
+            pending: VecDeque::new(),
+            mean_duration: Duration::ZERO,
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -63,22 +84,14 @@ impl ConcurrentSyncs {
         &mut self,
         sync: StartedSync,
         file: Box<dyn File>,
-        log_queue: Arc<LogQueue>,
+        log_queue: &Arc<LogQueue>,
     ) -> io::Result<()> {
-        let pool = match &mut self.pool {
-            Some(pool) => pool,
-            empty => {
-                let builder = rayon::ThreadPoolBuilder::new().num_threads(self.max_count as usize);
-                let builder = builder.thread_name(|index| format!("wulan-sync-{index}"));
-                empty.insert(builder.build().map_err(io::Error::other)?)
-            }
-        };
+        if self.workers.len() < self.max_count as usize {
+            self.workers.push_front(start_worker(log_queue.clone())?);
+        }
         let (sender, receiver) = channel();
-        pool.spawn(move || {
-            let started_at = Instant::now();
-            sender.send(file.sync_data().map(|()| started_at.elapsed())).ok();
-            log_queue.send_command(Command::Wake).ok();
-        });
+        self.workers[0].send((file, sender)).map_err(|_| create_panic_error())?;
+        self.workers.rotate_left(1);
         self.pending.push_back((sync, receiver));
         Ok(())
     }

@@ -176,7 +176,7 @@ impl LogThread {
         }
         let (target, file) = writer.start_sync(self)?;
         let sync = StartedSync { target, write_started_at: self.write_started_at };
-        self.syncs.start_sync(sync, file, self.storage.log_queue.clone())
+        self.syncs.start_sync(sync, file, &self.storage.log_queue)
     }
 
     fn wait_for_sealer(

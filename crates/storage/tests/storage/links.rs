@@ -177,6 +177,25 @@ fn store_late_share(is_sealed_before: bool) {
 }
 
 #[test]
+fn many_late_shares_make_a_segment_a_copy_only_under_a_low_load() {
+    for (remittance_bytes, has_links) in [(10_000, false), (100_000, true)] {
+        let (directory, chain) = (tempdir().unwrap(), Chain::create_coded(remittance_bytes));
+        let mut harness = Harness::open(directory.path(), &create_config(1 << 20));
+        for height in 1..=50 {
+            let mut block = chain.create_block(height);
+            if height % 4 == 0 {
+                block.batches[0] = chain.create_compact(height).batches.remove(0);
+            }
+            harness.append_and_sync(block.create_records());
+        }
+        harness.store.require_segments(&chain.list_segments(50));
+        harness.commit_snapshot(50);
+        assert_eq!(!find_segment_links(directory.path()).is_empty(), has_links);
+        assert_eq!(harness.store.get_statistics().history.missing_share_count, 12);
+    }
+}
+
+#[test]
 fn scrub_finds_damage_behind_links_and_the_repair_removes_them() {
     let chain = Chain::new(1_000);
     let config = StorageConfig { scrub_period_s: 1, ..create_config(LOG_FILE_BYTES) };
