@@ -41,6 +41,9 @@ It signs again only what its own process has created: otherwise a program that r
 
 Taking only what is queued at a write gives bundles of one on an idle core. A fixed timer delays a lone payment. So requests wait only while 32 are in flight, and until they are a sixteenth of those, which is a sixteenth of the latency.
 
+A token defers a signature only if it has signed within a second and not failed since, so a lone payment still gets the token's error. One that signs in 10 ms paid 2,627 rows of a file with about 100 signatures.
+The first attempt retried a lost token until the requests expired, for 47 s; now the file stops at once.
+
 A replica that would refuse one payment declines the bundle, since ordering it would store that payment's plaintext. Striking it out would need a hash of each payment's shard for each member.
 
 ## Measurements
@@ -49,7 +52,7 @@ In the simulator, without its CPU model, 7 replicas at a round trip of 50 ms sav
 
 ## What remains
 
-- **Tokens.** A token still signs each payment. `prepare_request` could defer that too, but a failure would then surface as an unknown result, and a payment file must stop with its cause. `Settlement` needs a variant for it.
+- **Python with a token** still signs each payment, since its calls return signed requests. The gateway reports a token that fails at a bundle as a timeout.
 - **The per-payment tree** could be skipped at the entry replica, since a wrong root only yields a proof. It is kept, so that a faulty payer alone cannot cause one.
 - **The learner's and the quota's formulas** count a path and a signature for each payment, and so overestimate bundles. The simulator's CPU model does too.
 - **Fixed-width rows.** Each payment still gets an `Arc`, and is encoded again for its digest, its compact digest and its leaf.

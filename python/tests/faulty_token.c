@@ -17,7 +17,7 @@ struct function_list {
 };
 
 int is_disconnected, is_unreadable, login_code, failed_login_count, session_limit;
-static atomic_int session_count, call_count;
+static atomic_int session_count, call_count, signature_count;
 static word last_slot;
 static struct function_list *target, wrapper;
 
@@ -68,7 +68,9 @@ static word log_in(word session, word user, void *pin, word length) {
 }
 
 static word sign_data(word session, void *data, word length, void *output, word *output_length) {
-  if (session_limit) usleep(10000);
+  const char *signature_limit = getenv("SIGNATURE_LIMIT");
+  if (signature_limit && ++signature_count > atoi(signature_limit)) return DEVICE_ERROR;
+  if (session_limit || signature_limit) usleep(10000);
   delay_call();
   return target->functions[SIGN](session, data, length, output, output_length);
 }

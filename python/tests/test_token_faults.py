@@ -130,6 +130,27 @@ def slow_key_path(network, token, tmp_path, monkeypatch):
     return path
 
 
+def test_a_token_signs_bundles_and_its_failure_stops_the_file(
+    network, slow_key_path, tmp_path, monkeypatch
+):
+    monkeypatch.delenv("SLOW_CALL_MS")
+    path, row_count = tmp_path / "payments.csv", 4000
+    rows = "".join(f"B{index},0-2,1-2,1\n" for index in range(row_count))
+    write_list(path, "bundles", "reference,from,to,amount\n" + rows)
+    command = network.create_command("transfer", "--file", path, key_path=slow_key_path)
+    command.remove("--json")
+    # The queries for the rows' statuses take about 100.
+    monkeypatch.setenv("SIGNATURE_LIMIT", "135")
+    failure = subprocess.run(command, capture_output=True, text=True, check=False)
+    assert failure.returncode == 5
+    assert "Stopped: cannot sign: the token returned" in failure.stdout
+    paid_count = network.read_credit("1-2")
+    assert 0 < paid_count < row_count - row_count // 4
+    monkeypatch.setenv("SIGNATURE_LIMIT", str(row_count // 4))
+    subprocess.run(command, check=True)
+    assert network.read_credit("1-2") == row_count
+
+
 def test_a_command_exits_only_after_its_calls_of_the_token(network, slow_key_path, tmp_path):
     path = tmp_path / "payments.csv"
     write_list(path, "exit", "from,to,amount\n0-1,1-1,1\n")

@@ -26,11 +26,13 @@ pub struct BundlePolicy {
     pub in_flight_ratio: usize,
     /// They leave at the latest this long after the previous ones.
     pub max_interval: Micros,
+    /// Whether requests that have their own signatures are bundled too, which costs a further one.
+    pub holds_signed_requests: bool,
 }
 
 impl Default for BundlePolicy {
     fn default() -> Self {
-        Self { in_flight_ratio: 16, max_interval: 10 * MILLISECOND }
+        Self { in_flight_ratio: 16, max_interval: 10 * MILLISECOND, holds_signed_requests: true }
     }
 }
 
@@ -139,6 +141,8 @@ impl Terminal {
     pub(super) fn hold_requests(&mut self) {
         let has_backlog = self.bundler.held_count > 0
             || self.bundler.get_target_count(self.submissions.len()) > 1;
+        let holds_signed =
+            has_backlog && self.bundler.policy.is_some_and(|policy| policy.holds_signed_requests);
         let mut outputs = std::mem::take(&mut self.router.outputs);
         outputs.retain(|output| {
             let &Output::Send { replica, message: ClientMessage::Request(ref request), hedge_age } =
@@ -148,7 +152,7 @@ impl Terminal {
             };
             let can_bundle = self.bundler.policy.is_some() && request.operation.can_be_bundled();
             let is_held =
-                self.can_sign(request) && ((can_bundle && has_backlog) || !is_signed(request));
+                self.can_sign(request) && ((can_bundle && holds_signed) || !is_signed(request));
             if is_held {
                 self.bundler.hold_request(replica, request.clone(), hedge_age, !can_bundle);
             }

@@ -25,7 +25,7 @@ const LOOKUP_TIMEOUT: Micros = 2 * SECOND;
 const RESOLUTION_WAIT_MS: u16 = 500;
 const RESOLUTION_QUERY_COUNT: usize = 8;
 const EAGER_BUNDLE_POLICY: BundlePolicy =
-    BundlePolicy { in_flight_ratio: 1, max_interval: SECOND / 10 };
+    BundlePolicy { in_flight_ratio: 1, max_interval: SECOND / 10, holds_signed_requests: true };
 
 struct AwaitedResolution {
     record_index: usize,

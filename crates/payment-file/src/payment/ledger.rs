@@ -113,6 +113,11 @@ pub trait Ledger: Clone + Send + Sync + 'static {
         remittance: String,
     ) -> impl Future<Output = Result<Request, ClientError>> + Send;
 
+    /// See [`Client::get_signer_failure`].
+    fn get_signer_failure(&self) -> Option<ClientError> {
+        None
+    }
+
     fn submit_request(&self, request: Request) -> impl Future<Output = Answer> + Send;
 
     /// Like [`Self::submit_request`]. See [`Client::track_outcome`].
@@ -288,13 +293,17 @@ impl Ledger for ClusterLedger {
             return self.client.prepare_request(None, operation, remittance.as_bytes());
         }
         let client = self.client.clone();
-        let sign_request = move || client.sign_request(operation, remittance.as_bytes());
+        let sign_request = move || client.prepare_request(None, operation, remittance.as_bytes());
         match spawn_blocking(sign_request).await.map_err(JoinError::try_into_panic) {
             Ok(result) => result,
             Err(Ok(payload)) => std::panic::resume_unwind(payload),
             // The runtime is shutting down.
             Err(Err(_)) => Err(ClientError::Timeout),
         }
+    }
+
+    fn get_signer_failure(&self) -> Option<ClientError> {
+        self.client.get_signer_failure().map(ClientError::Signer)
     }
 
     async fn derive_list_secrets(

@@ -343,7 +343,10 @@ impl<'a, L: Ledger> Payer<'a, L> {
             {
                 return;
             }
-            Answer::Unknown => return self.stop_run(StopReason::Timeout),
+            Answer::Unknown => {
+                let failure = self.ledger.get_signer_failure();
+                return self.stop_run(failure.map_or(StopReason::Timeout, StopReason::Failed));
+            }
         }
         self.answered_at = Instant::now();
         self.finished_count += usize::from(!result.needs_request());
