@@ -423,3 +423,23 @@ fn the_limit_of_a_record_counts_its_markup() {
     let error = read_record(MAX_ELEMENT_BYTES + 1).unwrap_err();
     assert_eq!(format!("{error:#}"), "line 1: Tx exceeds 1048576 bytes");
 }
+
+#[test]
+fn a_plain_tag_has_the_default_namespace_of_its_parent() {
+    let read_xml = |content: &str| {
+        let namespace = format!("{NAMESPACE_PREFIX}pacs.008.001.08");
+        let message = format!(
+            "<Document xmlns='{namespace}' xmlns:p='{namespace}'><M><Tx>{content}</Tx></M></Document>"
+        );
+        let mut reader = MessageReader::new(std::io::Cursor::new(message))?;
+        anyhow::Ok(reader.read_record()?.context("no record")?.get_xml().replace(&namespace, "own"))
+    };
+    assert_eq!(read_xml("<p:A><B>x</B></p:A>").unwrap(), "<Tx><A><B>x</B></A></Tx>");
+    for content in ["<A/><p:A xmlns='urn:x'><B/></p:A>", "<SplmtryData/><A xmlns=''/>"] {
+        assert!(format!("{:#}", read_xml(content).unwrap_err()).contains("namespace"), "{content}");
+    }
+    assert_eq!(
+        read_xml("<SplmtryData><A/><B xmlns='urn:x'><C/></B></SplmtryData><D/>").unwrap(),
+        r#"<Tx><SplmtryData><A xmlns="own"></A><B xmlns="urn:x"><C xmlns="urn:x"></C></B></SplmtryData><D></D></Tx>"#
+    );
+}
