@@ -11,4 +11,4 @@ a queued query with `unused_reference`, although that payment had settled.
 
 **Cost.** Three more clock reads for each query and request.
 
-**Test.** `step_of_the_wall_clock_precedes_the_first_query_after_it` covers the detector. No test in the repository freezes a real process's clocks.
+**Test.** The executor now measures the offset itself in each iteration, and `step_of_the_wall_clock_makes_the_state_stale_before_the_orderer_has_measured_it` covers that. No test in the repository freezes a real process's clocks.

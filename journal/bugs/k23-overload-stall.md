@@ -57,8 +57,8 @@ In four seeds, with each simulated request standing for 20, the longest time wit
 
 **Cost.** After a pause of its host for 100 ms, a lane follows a step of the load more slowly for some seconds, and the excess waits in the entry queue.
 
-**Tests.** `exhausted_core_thread_limits_the_blocks_of_a_tenfold_load`. `sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in every seed at a weight of 50, and is still expected to fail.
-There the least windows, which the simulator does not scale, alone hold 1.4 s of work. At any weight, what the lanes admit before the first slow iteration still makes one block of 1 to 2 s.
+**Tests.** `exhausted_core_thread_limits_the_blocks_of_a_tenfold_load`. `sudden_tenfold_load_does_not_stop_receipts` demands gaps under 2 s in every seed at a weight of 50. It passes since [execution has its own thread](../orderer-and-executor.md), which real processes have not confirmed.
+At that weight the least windows, which the simulator does not scale, alone hold 1.4 s of work. At any weight, what the lanes admit before the first slow iteration still makes one block of 1 to 2 s.
 
 ## The first block (tried, not fixed)
 

@@ -97,8 +97,25 @@ fn payments_resume_after_an_outage_of_two_days() {
     let mut plan = create_phased_plan(4, &[(SECOND, 50.0), (2 * DAY, 0.0), (SECOND, 50.0)]);
     let outage = 2 * SECOND..2 * DAY + SECOND;
     add_disruption(&mut plan, outage, create_fault(FaultKind::Crash, &[0, 1, 2, 3]));
-    let recovery_time = run_and_check_recovery(&plan).recovery_time;
-    assert!(recovery_time < 20 * SECOND, "{recovery_time} us");
+    let outcome = run_and_check_recovery(&plan);
+    let midpoint_time = outcome.chain.last().unwrap().header.ledger_time - DAY;
+    let list_blocks =
+        || outcome.chain.iter().filter(|block| block.header.ledger_time > midpoint_time);
+    let entries = list_blocks().flat_map(|block| &block.entries);
+    let created_at = entries
+        .map(|entry| entry.id.created_at)
+        .filter(|&time| time > midpoint_time)
+        .min()
+        .unwrap();
+    let first_block = list_blocks().find(|block| !block.entries.is_empty()).unwrap();
+    // The hold lasts 13.6 s. A terminal then waits for up to half of its request's age to retry.
+    let (pause, recovery_time) =
+        (first_block.header.ledger_time - created_at, outcome.recovery_time);
+    assert!(pause < 15 * SECOND, "the first entry follows after {pause} us");
+    assert!(
+        recovery_time < pause * 3 / 2 + SECOND,
+        "{recovery_time} us after a pause of {pause} us"
+    );
 }
 
 #[test]

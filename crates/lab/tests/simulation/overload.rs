@@ -177,9 +177,9 @@ fn measure_gaps_after_tenfold_step(request_weight: u32) -> [f64; 4] {
     })
 }
 
-/// K23. At this weight the lanes' least windows hold 1.4 s of work.
+/// At this weight the lanes' least windows hold 1.4 s of work.
 #[test]
-#[should_panic(expected = "no receipt for")]
+
 fn sudden_tenfold_load_does_not_stop_receipts() {
     let gaps_ms = measure_gaps_after_tenfold_step(50);
     assert!(gaps_ms.iter().all(|&gap_ms| gap_ms < 2_000.0), "no receipt for {gaps_ms:?} ms");
