@@ -3,9 +3,12 @@
 use std::path::{Path, PathBuf};
 
 use wulan_lab::records::Answer;
-use wulan_lab::scenario::{FaultTargets, Rate, Scenario};
-use wulan_lab::simulation::{Plan, RunOutcome, run_plan};
+use wulan_lab::scenario::{AckAudience, Fault, FaultKind, FaultTargets, Phase, Rate, Scenario};
+use wulan_lab::simulation::{DisruptionKind, NEVER, Plan, RunOutcome, run_plan};
 use wulan_types::*;
+
+use crate::retention::{WAIVED, create_retention_plan};
+use crate::support::*;
 
 const LIARS: [ReplicaId; 2] = [0, 3];
 const CONTROL_NAME: &str = "ten-mute.toml";
@@ -29,10 +32,13 @@ fn run_attack(name: &str, policy: Policy) -> RunOutcome {
         (fault.replicas, fault.at_s) = (FaultTargets::List(liars), fault.at_s / 20.0);
         fault.for_s = fault.for_s.map(|duration_s| duration_s / 20.0);
     }
-    scenario.phases =
-        Vec::from([("warm_up", 0.5), ("onset", 2.5), ("attack", 2.0)].map(|(name, duration_s)| {
-            wulan_lab::scenario::Phase { name: name.into(), duration_s, ..attack.clone() }
-        }));
+    scenario.phases = Vec::from(
+        [("warm_up", 0.5), ("onset", 2.5), ("attack", 2.0)].map(|(name, duration_s)| Phase {
+            name: name.into(),
+            duration_s,
+            ..attack.clone()
+        }),
+    );
     scenario.phases[0].faults.clear();
     let mut plan = Plan::from_scenario(scenario, policy, 0);
     plan.noise.tick_us = MILLISECOND;
@@ -46,10 +52,10 @@ fn run_attack(name: &str, policy: Policy) -> RunOutcome {
 /// Returns the 90th percentile of the correct banks' transfers after the onset. Terminals that have
 /// hedged to a liar return to their home replicas only seconds later.
 fn compute_correct_p90_ms(outcome: &RunOutcome) -> f64 {
-    let last_due_at = outcome.requests.iter().map(|request| request.due_at).max().unwrap();
+    let first_due_at = outcome.requests.iter().map(|request| request.due_at).min().unwrap();
     let requests = outcome.requests.iter().filter(|request| {
         let transfer = request.operation.get_transfer();
-        request.due_at + 2 * SECOND > last_due_at
+        (3 * SECOND..5 * SECOND).contains(&(request.due_at - first_due_at))
             && transfer.is_some_and(|(from, ..)| !LIARS.contains(&from.bank.0))
     });
     let mut latencies = Vec::from_iter(requests.map(|request| match request.answer {
@@ -106,4 +112,27 @@ fn withheld_batches_and_acks_slow_no_protocol() {
         failures.extend(find_failure("acks-to-leader.toml", policy, control_ms));
     }
     assert!(failures.is_empty(), "{failures:#?}");
+}
+
+/// The liars never heal, so the run passes only if the correct members rebuild all their shards alone.
+#[test]
+fn shards_outlast_a_power_loss_and_pruning_during_an_attack() {
+    for audience in [None, Some(AckAudience::Leader)] {
+        let retention = RetentionPolicy { duration_s: Some(3), waives_archives: false, ..WAIVED };
+        let mut plan = create_retention_plan(7, 9, Some(retention));
+        plan.storage.has_archives = true;
+        for kind in [FaultKind::Mute, FaultKind::WithholdData] {
+            add_disruption(&mut plan, 0..NEVER, create_fault(kind, &LIARS));
+        }
+        if audience.is_some() {
+            let fault = Fault::new(FaultKind::WithholdAcks, FaultTargets::List(LIARS.into()));
+            add_disruption(&mut plan, 0..NEVER, Fault { audience, ..fault }.into());
+        }
+        let power_loss = DisruptionKind::PowerLoss { replicas: (0..7).collect() };
+        add_disruption(&mut plan, 3 * SECOND..3 * SECOND + 100 * MILLISECOND, power_loss);
+        let statuses = run_checked(&plan).statuses;
+        for history in [1, 2, 4, 5, 6].map(|member| &statuses[member].history) {
+            assert!(history.watermark > 1, "{history:?}");
+        }
+    }
 }

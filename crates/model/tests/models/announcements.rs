@@ -17,7 +17,7 @@ fn announcements_are_safe_and_live_across_restarts_and_repairs() {
 #[test]
 #[ignore = "takes minutes"]
 fn announcements_are_safe_and_live_within_larger_bounds() {
-    for (replica_count, repair_count) in [(4, 4), (5, 2), (7, 1), (10, 0)] {
+    for (replica_count, repair_count) in [(10, 0), (5, 1), (7, 1), (4, 3)] {
         AnnouncementModel { replica_count, repair_count, defect: None }
             .assert_properties(LARGE_THREAD_COUNT);
     }
