@@ -14,11 +14,13 @@ const CONFIRMED_QUEUE_US: Micros = 50 * MILLISECOND;
 const PACKET_BYTES: f64 = 1_450.0;
 /// The real links take this much of a burst for its leading packets.
 const LEADING_BYTES: f64 = 6_000.0;
+/// A prime above any number of members, so that each link takes each position.
+const ROTATION_STEP: usize = 257;
 
 /// The packets of one message, as its acks will report them.
 struct Report {
     arrives_at: Micros,
-    peer_index: usize,
+    link_index: usize,
     packet_count: usize,
     leading_count: usize,
     lost_count: usize,
@@ -83,7 +85,9 @@ impl UplinkBuffer {
         let count_packets = |bytes: f64| (bytes / PACKET_BYTES).ceil() as usize;
         self.reports.push_back(Report {
             arrives_at: self.sent_at as Micros + path.round_trip_us,
-            peer_index,
+            // The real links take turns at the start of a burst.
+            link_index: (peer_index + (now / UPDATE_INTERVAL) as usize * ROTATION_STEP)
+                % self.tail_losses.len(),
             packet_count: count_packets(byte_count),
             leading_count: count_packets(LEADING_BYTES - queued_bytes),
             lost_count: count_packets(lost_bytes),
@@ -102,7 +106,7 @@ impl UplinkBuffer {
         while let Some(report) = self.reports.pop_front_if(|report| report.arrives_at <= now) {
             for index in 0..report.packet_count {
                 let is_lost = index + report.lost_count >= report.packet_count;
-                self.tail_losses[report.peer_index]
+                self.tail_losses[report.link_index]
                     .record_packet(index < report.leading_count, is_lost);
             }
         }
