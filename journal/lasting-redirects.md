@@ -36,7 +36,7 @@ The cluster no longer notices. The member's own bank is still worse off than if 
 ## All conditions at once
 
 `scenarios/bad-infrastructure.toml` refused nothing in the simulator. Its p99 was 885 against 758 in the healthy phase, which still has first requests, and the worst bank's 893 against 795.
-Banks 1 to 5 had 1.3 to 1.7 times their healthy p99. It has not run on hosts.
+Banks 1 to 5 had 1.3 to 1.7 times their healthy p99. That model of the buffer still sent to the links in a fixed order, so its burst limit could hardly fall. The scenario has not run on hosts.
 
 ## What remains
 
