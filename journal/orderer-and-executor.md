@@ -54,6 +54,7 @@ In the simulator, seven members at twice their executors' capacity had gaps in r
 
 - **A closing cut that waits for the executor replaced its leader.** The old epoch stayed open until that cut executed, and its progress timer ran on. A step of the load caused a view change in most epochs of its backlog. An epoch's ordering now ends when its decision has executed and its closing cut has committed.
   A member whose executor has not reached the decision still times out. That matters only once f + 1 lag behind the leader by a view timeout.
+- **An idle cluster with epochs of 100 ms never came to rest.** Each decision makes the idle lanes send a heartbeat. The next leader proposed its own alone, and the others 100 ms later, which made the next decision due. Its first cut now waits for those of a quorum, for up to that time.
 - **The first simulated executor lost a tenth of its capacity.** It started each block at the next step of the simulation's clock. A returning member then caught up so slowly that a second failure stalled the cluster, which looked like a defect of the design.
 - **A copy of `ChainState` for each block** was expected to need copy-on-write parts. It does not show in the executor's profile, whose largest fixed cost is the learner's decision.
 - **Trees stay on the executor's thread.** They take [0.26 of 1.2 µs](execution-cost.md) for each payment, so 0.8 ms for a block at the peak. A job would add two hand-overs between threads on hosts where threads wait for a core longer than they run. It was not built, and becomes worthwhile once the executor runs more than about 0.8 of the time.

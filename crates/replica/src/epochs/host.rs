@@ -8,7 +8,7 @@ use wulan_consensus::{CutStatus, Host, IDLE_INTERVAL, Output, RoundInput, TipReq
 use wulan_mempool::Mempool;
 use wulan_types::{
     Availability, BatchId, Cut, Environment, EpochConfiguration, LateShards, Leadership,
-    MILLISECOND, Micros, ProtocolKind, ReplicaId, ReplicaSet, Slot, TipMode,
+    MILLISECOND, Micros, ProtocolKind, ReplicaId, ReplicaSet, Slot, Threshold, Tip, TipMode,
 };
 
 use crate::Hooks;
@@ -127,6 +127,16 @@ impl InstanceHost<'_> {
         )
     }
 
+    /// Idle lanes answer a decision with a heartbeat. A first cut with only a few would delay the
+    /// others by an idle interval, which can make the next decision due, and so on without end.
+    fn awaits_first_heartbeats(&self, tips: &[Tip]) -> bool {
+        let quorum = self.context.get_committee().get_threshold(Threshold::Liveness);
+        self.mempool.get_inputs().is_idle
+            && self.pacer.proposed_at.is_none()
+            && self.context.now < self.started_at + IDLE_INTERVAL
+            && (1..quorum).contains(&self.mempool.count_unproposed_tips(tips))
+    }
+
     fn is_censoring(&self, cut: &Cut) -> bool {
         // The censorship timer restarts with each instance, and a leader can end its epoch sooner
         // than that expires. So a tip that was overdue at the start must be in every cut.
@@ -210,6 +220,10 @@ impl Host for InstanceHost<'_> {
             || self.pacer.missing_successor_count > 0
             || self.mempool.has_unproposed_payload(&tips);
         if !is_needed && !self.pacer.wait_for_idle_interval(now) {
+            return None;
+        }
+        if !is_needed && self.awaits_first_heartbeats(&tips) {
+            self.pacer.wake_at = Some(self.started_at + IDLE_INTERVAL);
             return None;
         }
         if !is_needed
