@@ -50,6 +50,11 @@ A replica that would refuse one payment declines the bundle, since ordering it w
 
 In the simulator, without its CPU model, 7 replicas at a round trip of 50 ms saved 40,000 bundled payments a second at a p99 of 96 ms, and 100,000 at 305 ms. Bundles have not been measured on separate hosts.
 
+A file of 100,000 rows with remittances of 900 bytes gained nothing, with the client and a local cluster on the same 3 cores: 12.0 and 10.5 s with 0.6.0's release build, and 11.7 and 12.5 s with a development build of this one.
+Signing is gone from the client's profile. It still takes 86 µs for a row, of which the main thread, which reads and writes the files, has a third, and SHA-256 a fifth.
+
+The fuzz target ran 426,601 inputs in 31 s from the golden vector, without a failure.
+
 ## What remains
 
 - **Python with a token** still signs each payment, since its calls return signed requests. The gateway reports a token that fails at a bundle as a timeout.
