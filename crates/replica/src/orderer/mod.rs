@@ -484,7 +484,8 @@ impl Orderer {
                 || heard_ids().any(|id| inputs.get_claim(id).state != ReplicaState::Voting)
                 // Version 5 would date the first request by the idle heartbeats.
                 || (state.ledger_time == 0 && !state.get_rules().confirms_first_time)
-                || state.members.iter().any(|member| member.closed_until > state.ledger_time)
+                || state.is_common_version_rising()
+|| state.members.iter().any(|member| member.closed_until > state.ledger_time)
                 || (self.summary.next_event_time)
                     .is_some_and(|time| time <= context.get_unix_time() + EVENT_LEAD)
                 || state.clocks.find_pending_jump(state.ledger_time).is_some(),
