@@ -35,6 +35,10 @@ A cluster of 0.6.0 with full pages was upgraded with real replicas. One replica 
 With four replicas on loopback, 12 million records and 5,000 payments a second, a wiped member voted after 27.9 s, and p99 was 83 ms meanwhile (one run on a busy machine).
 At that rate 50 million take about two minutes, so **the target of 60 s is missed**.
 
+**The first version paid twice after an incomplete restore.** It trusted a page by its table and number, since all replicas have the same bytes there. A continuation from old copies has others, and
+a restore that left `pages/` or `index/` of the abandoned history made 2,000 of 2,000 repeats settle again. Now a start, an installation and a snapshot compare each page's tag with its listed digest.
+An index file names the tag of its last page, and one that ends after the snapshot is rebuilt. So a start reads 32 bytes of every page, and after a crash often all summaries of a table. The times in `docs/performance.md` precede this.
+
 ## The index
 
 An earlier prototype compared the options with a billion entries. RocksDB reached 56,500 lookups a second with 0.75 reads each, and an index without filters failed at 60,000.
@@ -51,7 +55,8 @@ Writing and indexing 50 million synthetic records took 60 to 70 s on one thread,
 
 ## One bank's repeats
 
-Bank 0 repeated 2,500 stored payments while each read took 1 ms. In 0.6.0, bank 2's slowest payment took 434 and 531 ms. With a budget at the entry it took 74 ms, and the repeats 2.3 s (one run, 55,128 delayed reads at four replicas).
+Bank 0 repeated 2,500 stored payments while each read took 1 ms. In 0.6.0, bank 2's slowest payment took 312 ms. With a budget at the entry it took 74 ms, and the repeats 2.3 s (one run, 55,128 delayed reads at four replicas, against 14,255).
+That is more than two for each repeat and replica, so blocks probably overtook their prefetch on loopback and read again. Other banks then still wait, but only for a few reads.
 A fixed rate would also have throttled the filters' false positives, which exceed it at full size. So one request in eight probes the filters with its own digest, which no record has, and each hit earns reads.
 Reading at the entry before ordering was the alternative. It adapts to the disk, but adds a job to the latency of 4% of new payments.
 
@@ -64,7 +69,7 @@ Under a keyed tag a copy with other spaces is a conflict in the ledger, since th
 ## Opened accounts
 
 Every snapshot encoded all of them after the keys, so one enrolment moved every chunk boundary. Full pages of 65,536 are now chunks with cached digests, and their hash index has 512 shards that grow at different times.
-With 20 million, a snapshot of 600,000 transfers took 0.24 to 0.34 s and wrote 18 MB, also after an enrolment. 0.6.0 took 1.3 s with 10 million. A restore still builds the whole index, in 3.1 s. 100 million were not run.
+With 20 million, a snapshot of 600,000 transfers took 0.24 to 0.34 s and wrote 18 MB, also after an enrolment. 0.6.0 took 1.3 s with 10 million. A restore still builds the whole index, in 3.1 s. With 100 million it took 0.54 to 0.78 s instead of 8.3 to 9.9, the longest block of openings 21 ms instead of 295, and a restore 12.4 s.
 
 ## Tests that changed
 
@@ -72,6 +77,7 @@ With 20 million, a snapshot of 600,000 transfers took 0.24 to 0.34 s and wrote 1
 - `a_damaged_page_stops_its_replica_and_is_fetched_at_the_next_start` damages a file of the page store. No test with real replicas damages a page of rules version 6 any more.
 - `fetched_and_restarted_replicas_hold_the_earlier_references` claimed to fill a page, but all its payments were instant, and only the standard tables were nearly full. It now has standard payments, under rules 6 and 7.
   The first version of `faults_of_the_page_store_and_its_index_change_no_outcome` passed for the same reason without any fault, so it now requires each.
+- `idle_replica_writes_its_damaged_snapshot_again` waits until the member is healthy before its audit. It failed once on an overloaded machine with a gap of 13 blocks.
 - The simulator accepts the stop for a damaged page, on a disk that it has damaged. No earlier run had reached that stop.
 - Three tests of `lifetimes.rs` in the ledger, and two of the commands, counted or awaited expired instant records, which now stay. `test_dropped_records.py` runs under rules version 6.
 

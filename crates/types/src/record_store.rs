@@ -11,11 +11,19 @@ use crate::{Chunk, Digest, Height};
 /// The index of a bank's table of one lifetime.
 pub type TableNumber = u16;
 
-/// A full page of records. All replicas have the same bytes under it.
+/// A full page of records. All replicas of one history have the same bytes under it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct PageId {
     pub table: TableNumber,
     pub number: u64,
+}
+
+impl PageId {
+    /// Returns the tag of this page if its bytes have `digest`. An abandoned history has other pages
+    /// under the same ids, and a restore may have left their files.
+    pub fn compute_tag(self, digest: Digest) -> Digest {
+        crate::hash_value("stored-page", &(self, digest))
+    }
 }
 
 /// A file with records, or with a part of their index.
@@ -45,6 +53,9 @@ pub trait RecordStore: Send + Sync {
 
     /// Reads and verifies a whole page. A damaged one counts as missing from then on.
     fn read_record_page(&self, id: PageId) -> io::Result<Chunk>;
+
+    /// Returns the tag with which each page was written, without reading the page.
+    fn read_page_tags(&self, ids: &[PageId]) -> Vec<Option<Digest>>;
 
     /// Returns those of `numbers` that are absent or known to be damaged, in ascending order.
     fn list_missing_pages(&self, table: TableNumber, numbers: Range<u64>) -> io::Result<Vec<u64>>;

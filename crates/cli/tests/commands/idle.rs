@@ -93,5 +93,7 @@ fn idle_replica_writes_its_damaged_snapshot_again() {
     run_wulan(path, "audit --home bank-3", 6);
     let _replica = start_last_replica(path);
     wait_until("bank 3 has the snapshot again", || get_height() >= height);
+    // On a loaded machine it may have skipped blocks, which it fetches in the background.
+    wait_until("bank 3 has every block", || get_status()["member_health"][3] == "healthy");
     run_wulan(path, "audit --home bank-3", 0);
 }

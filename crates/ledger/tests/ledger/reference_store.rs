@@ -434,3 +434,25 @@ fn the_estimate_tells_repeats_from_false_positives() {
     assert!(repeats.0 == 4_000 && repeats.1 < 1_400, "{repeats:?}");
     assert!((700..1_400).contains(&new.0) && new.0.abs_diff(new.1) < 300, "{new:?}");
 }
+
+/// A restore from an old copy has left the pages or the index of an abandoned history.
+#[test]
+fn the_files_of_an_abandoned_history_hide_no_reference() {
+    let (_, abandoned) = create_evicted_page("A");
+    let abandoned_files = abandoned.store.lock_files().clone();
+    let (mut fixture, store) = (Fixture::new(), MemoryRecordStore::new(abandoned_files.clone()));
+    let mut disk = Disk { store, ..Disk::default() };
+    let numbers = PAGE_LENGTH..2 * PAGE_LENGTH;
+    fixture.commit_requests(&create_payments(&fixture, numbers.map(|number| (number, 1))));
+    disk.write_snapshot(&mut fixture.ledger);
+    fixture.time += SECOND;
+    fixture.commit_requests(&[]);
+    let requests = create_payments(&fixture, [(PAGE_LENGTH, 1)]);
+    let restored = disk.restore_ledger(&fixture.cluster.genesis, StoredReferences::default());
+    let missing = restored.open_pages(&MemoryRecordStore::new(abandoned_files), 1).unwrap();
+    assert_eq!(missing.len(), 1);
+    for mut ledger in [fixture.ledger, restored] {
+        let (execution, _) = disk.execute_block(&mut ledger, 3, fixture.time, &requests);
+        assert_eq!(execution.entries[0].outcome, Outcome::AlreadySettled { height: 1, index: 0 });
+    }
+}

@@ -26,6 +26,7 @@ struct Budget {
     credit_count: u32,
     /// With their reads.
     queue: VecDeque<(u32, Submission)>,
+    /// The signed ones, since a bundle shares its other digest with its first payment.
     digests: foldhash::HashSet<Digest>,
     waiting_read_count: u32,
     waiting_bytes: usize,
@@ -53,7 +54,7 @@ impl Budget {
         let read_count = self.queue.front()?.0;
         let (_, submission) =
             self.admit_reads(now, read_count).then(|| self.queue.pop_front())??;
-        self.digests.remove(&submission.request.digest);
+        self.digests.remove(&submission.request.get_signed_digest());
         self.waiting_read_count -= read_count;
         self.waiting_bytes -= count_request_bytes(&submission.request);
         Some(submission)
@@ -88,7 +89,7 @@ impl ReadBudgets {
             return Pacing::Submit(submission);
         }
         let (digest, byte_count) =
-            (submission.request.digest, count_request_bytes(&submission.request));
+            (submission.request.get_signed_digest(), count_request_bytes(&submission.request));
         if budget.digests.contains(&digest) {
             return Pacing::Wait;
         }

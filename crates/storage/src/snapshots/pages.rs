@@ -1,7 +1,7 @@
 //! The page store: each full page of references is one immutable file, which snapshots only list.
 //!
 //! ```text
-//! pages/TABLE/GROUP/NUMBER.page      the page, and a digest of its id and its own digest
+//! pages/TABLE/GROUP/NUMBER.page      the page, and its tag
 //! pages/TABLE/GROUP/NUMBER.suspect   present after a failed read of that page
 //! ```
 
@@ -12,7 +12,7 @@ use std::path::PathBuf;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use wulan_types::{Chunk, Digest, Height, PageId, TableNumber, hash_value};
+use wulan_types::{Chunk, Digest, Height, PageId, TableNumber};
 
 use crate::error::{PathContext, create_data_error};
 use crate::file_system::{OpenMode, allow_missing};
@@ -48,10 +48,6 @@ pub(crate) struct PageStore {
     write_locks: [Mutex<()>; WRITE_LOCK_COUNT],
 }
 
-fn compute_trailer(id: PageId, digest: Digest) -> Digest {
-    hash_value("stored-page", &(id, digest))
-}
-
 impl PageStore {
     pub fn new(layout: Layout) -> Self {
         Self { layout, catalog: Mutex::default(), write_locks: Default::default() }
@@ -74,7 +70,7 @@ impl PageStore {
         let _lock = self.write_locks
             [(id.number as usize + usize::from(id.table)) % WRITE_LOCK_COUNT]
             .lock();
-        let (path, trailer) = (self.get_path(id), compute_trailer(id, page.digest));
+        let (path, trailer) = (self.get_path(id), id.compute_tag(page.digest));
         self.layout.create_parents(&path)?;
         // Its sync paces the snapshot: a log sync never queues behind more than one page.
         let mut file = self.layout.file_system.create_atomic_file(&path)?;
@@ -95,10 +91,17 @@ impl PageStore {
         file.read_exact_at(&mut bytes, 0)?;
         let trailer = bytes.split_off(bytes.len().saturating_sub(size_of::<Digest>()));
         let page = Chunk::new(Bytes::from(bytes));
-        if compute_trailer(id, page.digest).0[..] != trailer {
+        if id.compute_tag(page.digest).0[..] != trailer {
             return Err(create_data_error("the page does not match its digest")).with_path(&path);
         }
         Ok(page)
+    }
+
+    pub fn read_tag(&self, id: PageId) -> io::Result<Digest> {
+        let file = self.layout.file_system.open_file(&self.get_path(id), OpenMode::Read)?;
+        let mut tag = Digest::default();
+        let offset = file.get_metadata()?.length.saturating_sub(size_of::<Digest>() as u64);
+        file.read_exact_at(&mut tag.0, offset).map(|()| tag)
     }
 
     fn clear_suspicion(&self, id: PageId) {

@@ -54,6 +54,10 @@ impl RecordStore for Storage {
         self.pages.read_page(id, false)
     }
 
+    fn read_page_tags(&self, ids: &[PageId]) -> Vec<Option<wulan_types::Digest>> {
+        self.layout.file_system.read_in_parallel(ids, |&id| self.pages.read_tag(id).ok())
+    }
+
     fn list_missing_pages(&self, table: TableNumber, numbers: Range<u64>) -> io::Result<Vec<u64>> {
         self.pages.list_missing_pages(table, numbers)
     }

@@ -85,6 +85,11 @@ impl RecordStore for MemoryRecordStore {
         bytes.map(Chunk::new).ok_or(io::ErrorKind::NotFound.into())
     }
 
+    fn read_page_tags(&self, ids: &[PageId]) -> Vec<Option<crate::Digest>> {
+        self.lock_files().read_count += ids.len();
+        ids.iter().map(|&id| Some(id.compute_tag(self.read_record_page(id).ok()?.digest))).collect()
+    }
+
     fn list_missing_pages(&self, table: TableNumber, numbers: Range<u64>) -> io::Result<Vec<u64>> {
         let files = &self.lock_files().files;
         Ok(numbers

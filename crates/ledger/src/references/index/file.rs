@@ -13,14 +13,14 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use wulan_types::{RecordFile, RecordStore, TableNumber, encode_into};
+use wulan_types::{Digest, PageId, RecordFile, RecordStore, TableNumber, encode_into};
 
 use super::bloom::{BloomFilter, LINE_BYTES};
 use super::hash::{HASH_BITS, IndexEntry};
 use crate::references::record_page::PAGE_EXTENTS;
 use crate::references::section::{BLOCK_BYTES, CHECKSUM_BYTES, FileSeed, read_range};
 
-const HEADER_RANGE: Range<usize> = 0..64;
+const HEADER_RANGE: Range<usize> = 0..128;
 const ENTRY_BYTES: usize = 10;
 const EXTENT_BITS: u32 = 8 * ENTRY_BYTES as u32 - HASH_BITS;
 const BLOCK_LENGTH: usize = (BLOCK_BYTES - CHECKSUM_BYTES) / ENTRY_BYTES;
@@ -30,6 +30,8 @@ pub(super) struct FileHeader {
     /// The file has every entry of these hashes and these pages.
     pub hashes: Range<u64>,
     pub pages: Range<u64>,
+    /// That of the last of those pages. It tells this history from an abandoned one.
+    page_tag: Option<Digest>,
     pub entry_count: usize,
     line_count: usize,
     probe_count: u8,
@@ -63,6 +65,14 @@ pub(super) struct IndexFile {
     fences: Vec<u64>,
 }
 
+fn read_last_tag(
+    store: &dyn RecordStore,
+    table: TableNumber,
+    pages: &Range<u64>,
+) -> Option<Digest> {
+    store.read_page_tags(&[PageId { table, number: pages.end.checked_sub(1)? }]).pop()?
+}
+
 fn create_header_seed(store: &dyn RecordStore, table: TableNumber) -> FileSeed {
     FileSeed::new(&(store.get_index_settings().salt, table))
 }
@@ -82,8 +92,14 @@ impl IndexFile {
         filter: &BloomFilter,
     ) -> io::Result<Self> {
         let (line_count, probe_count) = (filter.count_lines(), filter.probe_count);
-        let header =
-            FileHeader { hashes, pages, entry_count: entries.len(), line_count, probe_count };
+        let header = FileHeader {
+            hashes,
+            page_tag: read_last_tag(store, table, &pages),
+            pages,
+            entry_count: entries.len(),
+            line_count,
+            probe_count,
+        };
         let fences = entries.iter().step_by(BLOCK_LENGTH).map(|entry| entry.hash).collect();
         let file = Self { fences, ..Self::new(store, table, header) };
         let Self { header, seed, .. } = &file;
@@ -107,12 +123,15 @@ impl IndexFile {
         Ok(file)
     }
 
-    /// Returns `None` if the file is damaged, or was written with another salt.
+    /// Returns `None` if the file is damaged, or was written with another salt or from other pages.
     pub fn open_file(store: &dyn RecordStore, table: TableNumber, name: u64) -> Option<Self> {
         let bytes = read_range(store, RecordFile::Index(table, name), HEADER_RANGE)?;
         let mut payload = create_header_seed(store, table).verify_section(0, &bytes)?;
         let header = FileHeader::deserialize(&mut payload).ok()?;
-        let file = (header.hashes.start == name).then(|| Self::new(store, table, header))?;
+        let has_own_pages = header.page_tag.is_some()
+            && header.page_tag == read_last_tag(store, table, &header.pages);
+        let file = (header.hashes.start == name && has_own_pages)
+            .then(|| Self::new(store, table, header))?;
         let range = file.header.get_fence_range();
         let bytes = read_range(store, file.id, range.clone())?;
         let fences = file.seed.verify_section(range.start, &bytes)?.as_chunks().0;

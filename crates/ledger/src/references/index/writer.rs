@@ -34,7 +34,9 @@ impl IndexWriter<'_> {
         for name in self.store.list_index_files(self.table) {
             // A crash during a split leaves new files beside the one that has their hashes.
             let file = IndexFile::open_file(self.store, self.table, name)
-                .filter(|file| name >= next_hash && file.header.pages.contains(&first_page));
+                .filter(|file| name >= next_hash && file.header.pages.contains(&first_page))
+                // Nothing shows yet that later pages are of this history.
+                .filter(|file| file.header.pages.end <= end_page);
             let Some(file) = file.map(Arc::new) else {
                 self.store.remove_index_file(self.table, name);
                 continue;
@@ -52,7 +54,7 @@ impl IndexWriter<'_> {
             (next_hash < HASH_COUNT).then(|| Partition::create_empty(next_hash..HASH_COUNT)),
         );
         let file_end = partitions.iter().map(Partition::get_file_end).min().unwrap_or(0);
-        self.view.pages.end = file_end.min(end_page).max(first_page);
+        self.view.pages.end = file_end.max(first_page);
         self.view.salt = self.store.get_index_settings().salt;
         self.view.replace_partitions(0..0, partitions);
     }

@@ -117,9 +117,10 @@ impl TableSnapshot {
             0 => Vec::new(),
             _ => store.list_missing_pages(self.log.id.get_number(), start..start + count)?,
         };
-        let list = self.create_list(|id, page| match missing.binary_search(&id.number) {
-            Ok(_) => store.write_page(id, page),
-            Err(_) => Ok(()),
+        let list = self.create_list(|id, page| {
+            let is_stored = missing.binary_search(&id.number).is_err()
+                && store.read_page_tags(&[id]) == [Some(id.compute_tag(page.digest))];
+            if is_stored { Ok(()) } else { store.write_page(id, page) }
         })?;
         Ok(self.list.get_or_init(|| list).get_numbers())
     }
@@ -288,13 +289,14 @@ impl ReferenceTables {
         for ReferenceTable { stored, log, .. } in &self.0 {
             let (list, table) = (&stored.listed.list, log.id.get_number());
             let numbers = list.get_numbers();
-            for number in store.list_missing_pages(table, numbers.clone())? {
-                let (id, digest) = (PageId { table, number }, list.get_entry(number).digest);
-                pages.push(MissingPage {
-                    index: first_index + (number - numbers.start) as u32,
-                    id,
-                    digest,
-                });
+            let missing = store.list_missing_pages(table, numbers.clone())?;
+            let ids = Vec::from_iter(numbers.clone().map(|number| PageId { table, number }));
+            for ((index, &id), tag) in (first_index..).zip(&ids).zip(store.read_page_tags(&ids)) {
+                let digest = list.get_entry(id.number).digest;
+                if missing.binary_search(&id.number).is_ok() || tag != Some(id.compute_tag(digest))
+                {
+                    pages.push(MissingPage { index, id, digest });
+                }
             }
             first_index += numbers.count() as u32;
         }
