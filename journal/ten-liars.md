@@ -14,7 +14,7 @@ Better detection cannot be the fix: ten victims of ten liars look exactly like t
 2. **Announcements** (rules version 7). Acks are not transferable, so liars that ack only to the leader restore the collapse. A member announces a batch with 21 acks or
    11 announcements, and 21 announcements certify it. Only certified tips start a censorship timer.
 3. **Decoding is rate-limited unless a vote waits.** A lane whose batches stay uncertified therefore crawls, and no other lane does.
-4. **Three levels of trust.** A leader proposes its own acks, available tips after late acks, and certified tips after late announcements. A penalty lasts while the lane stays late.
+4. **Three levels of trust.** A leader proposes its own acks, available tips after late acks, and certified tips after late announcements.
 5. **A budget for stalls.** Penalties follow a stall, so ten lanes could take turns. Above 0.5% of the time, all lanes need certification for 2 to 32 minutes.
 
 | Option | Result |
@@ -60,15 +60,39 @@ Simulated at seven members, two of them liars, 200 transfers a second, 50 ms and
 In the last row, requests at their home replicas took at most 125 ms. The others belong to terminals that hedged to a liar during the onset, and returned within 6 s.
 With acks only to the leader, each of the seven protocols stayed within 3 ms of its control or below it. No attack got a correct member blamed.
 
+**One machine.** 31 real replicas of 9ea3141b share 32 idle cores, with data on tmpfs, at a quarter of the rate. They use 24 to 25 of the cores. Phase `silent`, one run each and two of the control:
+
+| Scenario | p50 | p99 | Correct banks' p99 | Liars' banks' p99 | Unsaved | View changes |
+|---|---|---|---|---|---|---|
+| `ten-mute` | 360; 291 | 750; 565 | 688; 528 | 770; 594 | 0 | 0 |
+| `ten-silent` | 434 | 831 | 627 | 872 | 0 | 0 |
+| `acks-to-leader` | 512 | 5,210 | 1,262 | 8,913 | 1,864 | 0 |
+
+The target was 1.5 times the control. `ten-silent` meets it with 1.11 and 1.47. **`acks-to-leader` misses it,** with 1.8 and 2.4 even for the correct banks.
+
+**31 hosts,** at the full rate. Phase `silent`, one run each. The mute control has 287 / 477 ms.
+
+| Scenario | Build | p50 / p99 | Correct banks' p99 | Refused |
+|---|---|---|---|---|
+| `ten-silent` | abb8ffe0: without the budget for stalls | 387 / 1,081 | 1,098 | 0 |
+| | bd6c99c6: with it | 557 / 5,341 | 1,516 | 9,969 |
+| `acks-to-leader` | abb8ffe0 | 1,245 / infinite | infinite | 117,000 |
+| | bd6c99c6 | 680 / 6,357 | 2,064 | 12,426 |
+
+The second build also has the victims' new fetch and a penalty that lasted while its lane was late, so no gain or loss belongs to one change alone. In its `ten-silent`, p50 rose by about 100 ms from the
+first onset, and stayed there after the repair. So that one onset seems to have used up the budget: ten lanes fail at slightly different times, and each counts as a stall. **Stalls within about a second should count as one.**
+The refusals fall in 17 s of the phase and mostly hit the liars' banks; their cause is not traced. Under `acks-to-leader` the liars' lanes crawl by design, but the load does not leave them.
+
 ## Wrong guesses
 
+- A penalty that lasted while its lane stayed late gained nothing in the simulator, and kept correct lanes forwarding after their verifiers were replaced. It was removed after the runs above; 9ea3141b has it.
 - A victim first fetched without delay whenever its lane withheld. A proposal precedes the acks, so it asked other victims and liars, and waited for the timeout:
   p99 was 204 ms against 121 with mute members. It now fetches at once only when f + 1 acks name a correct holder.
 - Late announcements first penalised a lane whatever its acks. With 15% loss and a bare quorum, correct lanes were penalised and forwarded their load, and the last requests took
   up to 2.2 s instead of 1.5. A lane is now excused if every responsive member has acked.
 - The simulator's new check first rejected announcements of batches that nobody had logged. They are parents at executed positions, such as the start of an incarnation, for
   which a lagging replica counts the child's acks. Their positions have committed, so they are harmless.
-- The first run of 31 real replicas on one machine, with data on its disk, was saturated without any fault (p99 1,892 ms at 15,000 a second), and so said nothing about the attacks.
+- The first run of 31 real replicas on one machine, built without link-time optimisation and with data on its disk, was saturated without any fault (p99 1,892 ms at 15,000 a second), and so said nothing about the attacks.
 
 ## Tests that changed
 

@@ -74,13 +74,6 @@ impl<const MIN_DURATION: Micros, const MAX_DURATION: Micros> Penalty<MIN_DURATIO
         now < self.ends_at
     }
 
-    /// Makes a running period start again at `now`.
-    pub fn restart_period(&mut self, now: Micros) {
-        if self.is_active(now) {
-            self.ends_at = now + self.duration;
-        }
-    }
-
     /// Starts a period, unless one is running. It is four times as long as the previous one, unless
     /// that ended at least twice its duration ago.
     pub fn record_failure(&mut self, now: Micros) {

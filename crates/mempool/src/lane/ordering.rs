@@ -171,11 +171,6 @@ impl OrderingState {
         self.optimism_penalty = Penalty::default();
     }
 
-    /// Keeps optimism withdrawn, so that no stall has to show that the lane is still late.
-    pub fn prolong_optimism_penalty(&mut self, now: Micros) {
-        self.optimism_penalty.restart_period(now);
-    }
-
     pub fn withdraw_optimism(&mut self, now: Micros) {
         self.optimism_penalty.record_failure(now);
     }
