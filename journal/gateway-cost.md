@@ -37,7 +37,10 @@ The profile after the changes below, with HTTP/2 and bundles, is flat:
 | HTTP/2, TLS and the router | 19% |
 | The pacs.002 | 3% |
 
-The changes were not timed one by one, because other work on the machine varied each run by more than their gains.
+**The goal of 100 µs is not shown.** Three runs of the profile `measure` took 248, 273 and 258 µs a message at 8,000 to 10,000 a second, on a machine with a load average of 80 to 140. Another such run failed,
+as did both of 0.6.0. No release build has been timed on an idle machine, which `scripts/measure_gateway.py` would do.
+
+The changes were not timed one by one, because of that noise.
 
 - A bundled payment has no signature of its own, which was 6.5% of the samples.
 - A tag that is only a name inherits its parent's namespace without a lookup, and paths are compared bytewise.
