@@ -19,6 +19,7 @@ use crate::harness::{
 use crate::references::Payer;
 
 const FRAME_HEADER_BYTES: usize = 29;
+const MIN_RETENTION_S: u64 = 3;
 
 /// Creates a stopped testnet that takes a snapshot at every epoch boundary and has small segments.
 pub fn create_testnet(path: &Path) {
@@ -93,17 +94,32 @@ fn add_blocks_until(path: &Path, description: &str, mut condition: impl FnMut() 
 
 /// Returns once only the running archive of bank 0 has block `height`, and pruning has ended.
 pub fn archive_and_prune(path: &Path, height: Height) {
+    let history = HistoryDirectory::open(&path.join("bank-0/data")).unwrap();
+    let last_height = height.max(*history.get_heights().end());
+    let (_, ledger_time) = history.find_next_block(height).unwrap().unwrap();
     add_blocks_until(path, "the block is archived", || {
         // Segments are uploaded in any order, and the pruning below does not wait for them.
         let run = &read_result(path, "archive status")["archived_heights"][0];
-        run["start"] == 1 && run["end"].as_u64() >= Some(height)
+        run["start"] == 1 && run["end"].as_u64() >= Some(last_height)
     });
-    prune_history(path, height);
+    // On a slow machine, a short retention would prune later blocks before they are archived.
+    let age_s =
+        std::time::UNIX_EPOCH.elapsed().unwrap().as_secs().saturating_sub(ledger_time / 1_000_000);
+    prune_with_retention(path, height, MIN_RETENTION_S.max(age_s * 3 / 4));
 }
 
 pub fn prune_history(path: &Path, height: Height) {
+    prune_with_retention(path, height, MIN_RETENTION_S);
+}
+
+fn prune_with_retention(path: &Path, height: Height, duration_s: u64) {
     let retention = "retention --max-segment-duration-s 1";
-    submit_proposal(path, &format!("{retention} --duration-s 3 --waive-archives"), 0..3, 0);
+    submit_proposal(
+        path,
+        &format!("{retention} --duration-s {duration_s} --waive-archives"),
+        0..3,
+        0,
+    );
     add_blocks_until(path, "every replica has pruned the block", || {
         (0..4).all(|bank| read_watermark(path, bank) > height)
     });
