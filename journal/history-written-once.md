@@ -84,10 +84,13 @@ file and 0.16 to 0.57 ms in a reused one. Pruning therefore returns up to eight 
   block's record, and a truncation the fragment's blocks.
 - `test_start_on_a_full_disk_prunes_expired_segments_above_its_snapshot` now runs under rules version 6. It has no counterpart, because of B6300.
 - The two tests of the stream went with it.
+- `archive_and_prune` of the command tests waives the archives, and pruned after 3 s. With eight copies on one core, the archive lost that race in seven of seven finished runs, and a statement was
+  rightly `too_old`. Its retention now grows with the block's age, and no assertion changed. Three copies on one core then passed.
 
 ## What remains
 
 - 380 bytes need smaller batches: a terminal's row instead of its key saves 29, and the remittance cache could refer to the payee's copies.
+- On 31 hosts, a slow member whose segments trailed its log by 1 GB needed 71 s of CPU time on the main thread to restart. The replay is serial and was not profiled.
 - A bank's statement reads every block. An index of rows, or day totals from the header's commitments, would end that, and the slower read with it.
 - An archive repairs a remittance by reading and decoding nine members' whole batches, one peer at a time, with 4 MiB of read-ahead each. The lane's owner has the
   whole batch, but one round trip for each batch is too slow, and read-ahead at 31 owners reads more than it saves. It needs a request for many
