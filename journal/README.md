@@ -24,6 +24,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [The sum of the waits](waits.md)
 - [The tick: one frame for each peer](tick.md)
 - [Rejected: our own vector kernels for signatures, hashes and shards](simd.md)
+- [The orderer and the executor](orderer-and-executor.md)
 
 ## The learner
 
@@ -50,6 +51,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Coded lanes and their view change](coded-lanes.md)
 - [The CPU cost of coded replication](coded-capacity.md)
 - [Review of coded custody, the estimator and catch-up](coded-review.md)
+- [Votes on availability, and announcements](ten-liars.md)
+- [Bundles](bundles.md)
 
 ## Links
 
@@ -59,6 +62,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Packets, waits and threads of the links](link-packets.md)
 - [Path MTU discovery, and `quic` as the default](path-mtu.md)
 - [Names, address families and backoff](dialing.md)
+- [Outages and shallow buffers](bursts-and-outages.md)
 
 ## Ledger and payments
 
@@ -83,6 +87,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Statements that outlive their author](stale-statements.md)
 - [Feeds that prove their completeness](feed-proofs.md)
 - [Feeds as streams](feed-streams.md)
+- [Records for a whole lifetime](record-store.md)
+- [Pushed resolutions](pushed-resolutions.md)
 
 ## Clients
 
@@ -96,6 +102,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Stale answers and stale writes](stale-answers.md)
 - [Unverified answers](unverified-answers.md)
 - [The HTTP API](http-api.md)
+- [What a message costs a gateway](gateway-cost.md)
+- [Moving load away from a dominant bank and a stalling disk](lasting-redirects.md)
 
 ## Storage, history and recovery
 
@@ -113,6 +121,9 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Replayed messages](replayed-messages.md)
 - [Review of the fixes for a faulty set that moves](moving-faults-review.md)
 - [What health means](health.md)
+- [Writing history once](history-written-once.md)
+- [Overlapping the log's syncs](concurrent-syncs.md)
+- [Equal snapshot heights on unequal disks](snapshot-ranks.md)
 
 ## Keys and upgrades
 
@@ -126,6 +137,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Upgrades without a stop](rolling-upgrades.md)
 - [Rules version 6](rules-version-6.md)
 - [Converting the history of disk formats 1 to 4](history-conversion.md)
+- [Guarding the upgrade to 0.7.0](upgrade-guards.md)
 
 ## The process
 
@@ -168,6 +180,8 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [What the fixes of 0.6.0 cost](cost-of-0.6.0.md)
 - [Where the time goes](where-the-time-goes.md)
 - [Release 0.5.0 on separate hosts](hosts-0.5.0.md)
+- [The new data path on 31 hosts](hosts-0.7.0.md)
+- [A build profile for measuring](build-times.md)
 
 ## Replaced designs
 

@@ -1,0 +1,1 @@
+# A build profile for measuring
