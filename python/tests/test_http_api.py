@@ -118,9 +118,9 @@ def test_reads_cover_only_the_own_bank(api):
     assert [row["entry"] for row in rows] == [receipt["proof"]["entry"]]
     foreign = api.send_query(b"\x01" + http_terminal.encode_account("1-3") + bounds)
     assert foreign["code"] == "not_authorized"
-    for kind in [b"\x03\x00", b"\x0b\x00"]:
-        own_position, *others = api.send_query(kind)["positions"]
-        assert int(own_position) <= -42 and others == [None] * 3
+    own_position, *others = api.send_query(b"\x0b\x00")["positions"]
+    assert int(own_position) <= -42 and others == [None] * 3
+    assert api.send_query(b"\x03\x00")["code"] == "malformed"
 
 
 def test_a_reference_pays_once_and_can_be_looked_up(api, network):
