@@ -50,9 +50,13 @@ fn refresh_plan(path: &Path) -> Result<()> {
 /// Copies the plan to `replaced_plans` beside its directory, so that its faults are still run.
 fn keep_replaced_plan(path: &Path, seed: u64) -> Result<()> {
     let directory = path.with_file_name("../replaced_plans");
-    let name = format!("{}-{seed}.json", path.file_stem().unwrap_or_default().display());
+    let mut name = format!("{}-{seed}", path.file_stem().unwrap_or_default().display());
+    // A sampled plan and a reseeded one can have the same seed.
+    while directory.join(format!("{name}.json")).exists() {
+        name += "-2";
+    }
     let result = std::fs::create_dir_all(&directory)
-        .and_then(|()| std::fs::copy(path, directory.join(name)));
+        .and_then(|()| std::fs::copy(path, directory.join(name + ".json")));
     result.map(drop).with_context(|| format!("cannot write to {}", directory.display()))
 }
 
