@@ -83,14 +83,16 @@ def test_start_on_a_full_disk_defers_a_write_until_it_has_pruned(tmp_path, file_
         )
 
 
-def test_start_on_a_full_disk_prunes_expired_segments_above_its_snapshot(tmp_path):
+@pytest.mark.parametrize(
+    "rules_version", [6, pytest.param(7, marks=pytest.mark.xfail(reason="B6300", strict=True))]
+)
+def test_start_on_a_full_disk_prunes_expired_segments_above_its_snapshot(tmp_path, rules_version):
     with Cluster(tmp_path, 4, "fixed:pbft:full") as cluster:
         # No snapshot is due, as none was committed while release 0.5.0 filled a disk.
         for path in tmp_path.glob("**/genesis.json"):
             genesis = json.loads(path.read_text())
             genesis["parameters"]["snapshot_interval_us"] = 3_600_000_000
-            # Its segments were copies. A linked one takes no space beside its log (B6300).
-            genesis["parameters"]["rules_version"] = 6
+            genesis["parameters"]["rules_version"] = rules_version
             path.write_text(json.dumps(genesis))
         for member in cluster.members:
             cluster.erase_data(member)
