@@ -138,6 +138,7 @@ time; [the manual](../docs/README.md) describes the present. [`bugs/`](bugs) has
 - [Rules version 6](rules-version-6.md)
 - [Converting the history of disk formats 1 to 4](history-conversion.md)
 - [Guarding the upgrade to 0.7.0](upgrade-guards.md)
+- [Checking the redesign's recorded histories](history-check-0.7.0.md)
 
 ## The process
 
