@@ -88,7 +88,9 @@ def test_restore_reports_each_gap_until_enough_archives_answer(tmp_path):
         # Pruning waits for the shares, but an archive may decode its remittances later.
         cluster.wait_for_archive(height, 2)
         ciphertexts = read_ciphertexts(cluster, 2)
-        files = b"".join(map(Path.read_bytes, cluster.get_home(2).glob("archive/*/*/*.*")))
+        # A name with "#" is an upload in progress, which the archive may rename at any time.
+        paths = cluster.get_home(2).glob("archive/*/*/*.*")
+        files = b"".join(path.read_bytes() for path in paths if "#" not in path.name)
         assert all(ciphertexts[name] in files for name in cluster.payments[0])
         cluster.stop_archives([1, 2, 3])
         assert "later blocks may be" in cluster.expect_exit(5, 0, "archive", "restore")["message"]
